@@ -1,0 +1,2 @@
+/** The seqstore command and its distribution. */
+package io.seqstore.cli;

@@ -1,0 +1,2 @@
+/** Batch encoding, identifiers, settings and metadata records. */
+package io.seqstore.common;

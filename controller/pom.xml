@@ -1,0 +1,34 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.seqstore</groupId>
+    <artifactId>seqstore-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>seqstore-controller</artifactId>
+  <description>Metadata state machine, allocation, failure detection and Ratis adapter</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-netty</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+    </dependency>
+  </dependencies>
+</project>

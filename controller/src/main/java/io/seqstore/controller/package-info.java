@@ -1,0 +1,2 @@
+/** Metadata state machine, allocation, failure detection and Ratis adapter. */
+package io.seqstore.controller;

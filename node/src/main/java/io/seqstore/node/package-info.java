@@ -1,0 +1,2 @@
+/** Shard event loops, request routing and recovery scheduling. */
+package io.seqstore.node;

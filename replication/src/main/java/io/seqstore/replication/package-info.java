@@ -1,0 +1,2 @@
+/** The replication protocol as deterministic state machines. */
+package io.seqstore.replication;

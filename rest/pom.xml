@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.seqstore</groupId>
+    <artifactId>seqstore-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>seqstore-rest</artifactId>
+  <description>Elasticsearch-compatible HTTP API</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** Elasticsearch-compatible HTTP API. */
+package io.seqstore.rest;

@@ -1,0 +1,2 @@
+/** Mappings, index building, queries and aggregations. */
+package io.seqstore.search;

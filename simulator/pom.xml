@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.seqstore</groupId>
+    <artifactId>seqstore-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>seqstore-simulator</artifactId>
+  <description>Seeded simulation of the production protocol classes</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-controller</artifactId>
+    </dependency>
+  </dependencies>
+</project>

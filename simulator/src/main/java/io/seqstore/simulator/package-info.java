@@ -1,0 +1,2 @@
+/** Seeded simulation of the production protocol classes. */
+package io.seqstore.simulator;

@@ -1,0 +1,2 @@
+/** Write-ahead log, segments, id index and compaction. */
+package io.seqstore.storage;

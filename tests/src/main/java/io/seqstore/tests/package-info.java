@@ -1,0 +1,2 @@
+/** Fault and client tests on real processes. */
+package io.seqstore.tests;

@@ -1,0 +1,2 @@
+/** Node-to-node messaging. */
+package io.seqstore.transport;

@@ -1,0 +1,14 @@
+package io.seqstore.common;
+
+import org.jspecify.annotations.Nullable;
+
+/** Bytes from a disk or a peer failed a checksum or violate their format. */
+public class CorruptDataException extends StoreException {
+    public CorruptDataException(String reason) {
+        this(reason, null);
+    }
+
+    public CorruptDataException(String reason, @Nullable Throwable cause) {
+        super(500, "corrupt_index_exception", reason, cause);
+    }
+}

@@ -1,0 +1,286 @@
+package io.seqstore.common.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, thread-safe view of an encoded batch: operations of one term and mapping version, in ascending sequence
+ * order. Decoding takes no time per operation. A batch from a primary has one request and fills its range; one from a
+ * segment may merge several requests, and has unfilled slots where compaction dropped operations.
+ */
+public final class Batch {
+    /** The bytes that {@link #peekEncodedLength} and {@link #peekMetadataLength} need. */
+    public static final int PREFIX_BYTES = 13;
+
+    public static final int MAX_OPERATION_COUNT = 1 << 20;
+
+    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION_OFFSET = 4;
+    static final int ENCODED_LENGTH_OFFSET = 5;
+    static final int METADATA_LENGTH_OFFSET = 9;
+
+    private final byte[] buffer;
+    private final int offset;
+    private final boolean metadataOnly;
+    private final long term;
+    private final long firstSeqNo;
+    private final long lastSeqNo;
+    private final long mappingVersion;
+    private final int operationCount;
+    private final List<RequestId> requestIds;
+    private final PackedColumn[] columns = new PackedColumn[BatchColumn.ALL.size()];
+    private final int keysOffset;
+    private final SourceBlocks sources;
+
+    private Batch(byte[] buffer, int offset, int length, @Nullable BlockLoader loader) {
+        this.buffer = buffer;
+        this.offset = offset;
+        metadataOnly = loader != null;
+        int metadataLength = verifyMetadata(buffer, offset, length);
+        if (!metadataOnly && peekEncodedLength(buffer, offset) != length) {
+            throw new CorruptDataException(
+                    "batch has encodedLength=" + peekEncodedLength(buffer, offset) + ", expected " + length);
+        }
+        WireReader reader = new WireReader(buffer, offset + PREFIX_BYTES, length - PREFIX_BYTES);
+        term = reader.readVarLong();
+        firstSeqNo = reader.readVarLong();
+        lastSeqNo = firstSeqNo + reader.readVarLong() - 1;
+        mappingVersion = reader.readVarLong();
+        operationCount = reader.readVarInt();
+        requestIds = Collections.unmodifiableList(reader.readList(RequestId::readFrom));
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = new PackedColumn(reader, operationCount);
+        }
+        keysOffset = reader.skipBytes(reader.readVarInt());
+        sources = SourceBlocks.readFrom(reader, loader, metadataLength);
+    }
+
+    public static Batch wrap(byte[] buffer) {
+        return wrap(buffer, 0, buffer.length);
+    }
+
+    /** Verifies all checksums, or throws {@link CorruptDataException}. The batch shares {@code buffer}. */
+    public static Batch wrap(byte[] buffer, int offset, int length) {
+        return new Batch(buffer, offset, length, null);
+    }
+
+    /** Wraps at least the first {@link #getMetadataLength} bytes of a batch. Blocks are loaded and verified on use. */
+    public static Batch wrapMetadata(byte[] buffer, int offset, int length, BlockLoader loader) {
+        return new Batch(buffer, offset, length, loader);
+    }
+
+    /** As {@link #wrap}; the batch shares the reader's array. */
+    public static Batch readFrom(WireReader reader) {
+        int offset = reader.skipBytes(PREFIX_BYTES);
+        int length = peekEncodedLength(reader.getBuffer(), offset);
+        reader.skipBytes(length - PREFIX_BYTES);
+        return wrap(reader.getBuffer(), offset, length);
+    }
+
+    /** Returns the unverified length of the batch that starts at {@code offset}. */
+    public static int peekEncodedLength(byte[] buffer, int offset) {
+        return LittleEndian.getInt(buffer, offset + ENCODED_LENGTH_OFFSET);
+    }
+
+    /** Returns the unverified length of everything before the first block. */
+    public static int peekMetadataLength(byte[] buffer, int offset) {
+        return LittleEndian.getInt(buffer, offset + METADATA_LENGTH_OFFSET);
+    }
+
+    private static int verifyMetadata(byte[] buffer, int offset, int length) {
+        int metadataLength = length < PREFIX_BYTES ? -1 : peekMetadataLength(buffer, offset);
+        if (metadataLength < PREFIX_BYTES || metadataLength > length) {
+            throw new CorruptDataException("batch of " + length + " bytes has metadataLength=" + metadataLength);
+        }
+        Checksums.verifyCrc32c(
+                buffer,
+                offset + FORMAT_VERSION_OFFSET,
+                metadataLength - FORMAT_VERSION_OFFSET,
+                LittleEndian.getInt(buffer, offset),
+                "batch metadata");
+        int formatVersion = buffer[offset + FORMAT_VERSION_OFFSET];
+        if (formatVersion != FORMAT_VERSION) {
+            throw new CorruptDataException(
+                    "batch has formatVersion=" + formatVersion + ", this release reads " + FORMAT_VERSION);
+        }
+        return metadataLength;
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeRawBytes(getBuffer(), offset, getEncodedLength());
+    }
+
+    /** Returns the array that holds the encoding at {@link #getOffset}. Callers must not modify it. */
+    public byte[] getBuffer() {
+        if (metadataOnly) {
+            throw new IllegalStateException(this + " was wrapped without its blocks");
+        }
+        return buffer;
+    }
+
+    public int getOffset() {
+        return offset;
+    }
+
+    public int getEncodedLength() {
+        return peekEncodedLength(buffer, offset);
+    }
+
+    public int getMetadataLength() {
+        return peekMetadataLength(buffer, offset);
+    }
+
+    /** Returns a checksum that covers the whole encoding, through the block checksums. */
+    public int getChecksum() {
+        return LittleEndian.getInt(buffer, offset);
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public long getFirstSeqNo() {
+        return firstSeqNo;
+    }
+
+    /** Returns the inclusive end of the range. */
+    public long getLastSeqNo() {
+        return lastSeqNo;
+    }
+
+    public long getMappingVersion() {
+        return mappingVersion;
+    }
+
+    public int getOperationCount() {
+        return operationCount;
+    }
+
+    /** Returns the request id of each run of operations, in order. */
+    public List<RequestId> getRequestIds() {
+        return requestIds;
+    }
+
+    /** Returns the sources, which may include some that no operation refers to. */
+    public SourceBlocks getSources() {
+        return sources;
+    }
+
+    /** Returns whether every operation generated its id. */
+    public boolean hasOnlyGeneratedIds() {
+        return columns[BatchColumn.ID_LENGTH.ordinal()].isAllZero();
+    }
+
+    /** Returns whether no operation is a delete or supersedes a live version. */
+    public boolean isAppendOnly() {
+        return columns[BatchColumn.DELETE_FLAG.ordinal()].isAllZero()
+                && columns[BatchColumn.PREVIOUS_DISTANCE.ordinal()].isAllZero();
+    }
+
+    /** Returns the index of the operation with {@code seqNo}, or -1. */
+    public int findOperationIndex(long seqNo) {
+        int index = findCeilingIndex(seqNo);
+        return index < operationCount && getSeqNo(index) == seqNo ? index : -1;
+    }
+
+    /** Returns the index of the first operation at or above {@code seqNo}, or the operation count. */
+    public int findCeilingIndex(long seqNo) {
+        int low = 0;
+        int high = operationCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getSeqNo(middle) < seqNo) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    public long getSeqNo(int index) {
+        return firstSeqNo + getValue(BatchColumn.SEQ_NO_OFFSET, index);
+    }
+
+    public OperationType getType(int index) {
+        return getValue(BatchColumn.DELETE_FLAG, index) == 0 ? OperationType.INDEX : OperationType.DELETE;
+    }
+
+    public long getVersion(int index) {
+        return getValue(BatchColumn.VERSION, index);
+    }
+
+    /** See {@link Operation#previousSeqNo}. */
+    public long getPreviousSeqNo(int index) {
+        long distance = getValue(BatchColumn.PREVIOUS_DISTANCE, index);
+        return distance == 0 ? Operation.NO_SEQ_NO : getSeqNo(index) - distance;
+    }
+
+    public RequestId getRequestId(int index) {
+        return requestIds.get((int) getValue(BatchColumn.REQUEST_INDEX, index));
+    }
+
+    public int getItemIndex(int index) {
+        return (int) getValue(BatchColumn.ITEM_INDEX, index);
+    }
+
+    public int getSourceIndex(int index) {
+        return (int) getValue(BatchColumn.SOURCE_INDEX, index);
+    }
+
+    /** Returns whether this operation generated its id. A later operation on that id names it explicitly. */
+    public boolean hasGeneratedId(int index) {
+        return getIdLength(index) == 0;
+    }
+
+    public String getId(int index) {
+        return hasGeneratedId(index)
+                ? GeneratedIds.formatId(getRequestId(index), getItemIndex(index))
+                : new String(buffer, getKeyOffset(index), getIdLength(index), UTF_8);
+    }
+
+    public @Nullable String getRouting(int index) {
+        int start = getKeyOffset(index) + getIdLength(index);
+        int length = getKeyOffset(index + 1) - start;
+        return length == 0 ? null : new String(buffer, start, length, UTF_8);
+    }
+
+    public Operation getOperation(int index) {
+        return new Operation(
+                getSeqNo(index),
+                getType(index),
+                hasGeneratedId(index) ? null : getId(index),
+                getRouting(index),
+                getVersion(index),
+                getPreviousSeqNo(index),
+                getRequestId(index),
+                getItemIndex(index));
+    }
+
+    private int getIdLength(int index) {
+        return (int) getValue(BatchColumn.ID_LENGTH, index);
+    }
+
+    private int getKeyOffset(int index) {
+        return keysOffset + (index == 0 ? 0 : (int) getValue(BatchColumn.KEY_END, index - 1));
+    }
+
+    private long getValue(BatchColumn column, int index) {
+        return columns[column.ordinal()].getValue(Objects.checkIndex(index, operationCount));
+    }
+
+    @Override
+    public String toString() {
+        return "Batch[term=" + term + ", seqNo=" + firstSeqNo + ".." + lastSeqNo + ", operationCount=" + operationCount
+                + "]";
+    }
+}

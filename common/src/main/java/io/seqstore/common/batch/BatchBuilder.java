@@ -1,0 +1,186 @@
+package io.seqstore.common.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.common.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one {@link Batch}. Operations are added in ascending sequence order. Not thread-safe. */
+public final class BatchBuilder {
+    private static final byte[] EMPTY_SOURCE = new byte[0];
+
+    private final long term;
+    private final long mappingVersion;
+    private final SourceBlocks.Builder sources = new SourceBlocks.Builder();
+    private final List<RequestId> requestIds = new ArrayList<>();
+    private final WireWriter keys = new WireWriter(0);
+    private final long[][] columns = new long[BatchColumn.ALL.size()][4];
+    private int operationCount;
+    private long firstAddedSeqNo = Operation.NO_SEQ_NO;
+    private long lastAddedSeqNo = Operation.NO_SEQ_NO;
+
+    public BatchBuilder(long term, long mappingVersion) {
+        this.term = term;
+        this.mappingVersion = mappingVersion;
+    }
+
+    /** Stamps a request for which {@link WriteRequest#hasOnlyGeneratedIds} holds. Without routing there is no work per item. */
+    public static Batch stampGenerated(WriteRequest request, long term, long firstSeqNo, long mappingVersion) {
+        if (!request.hasOnlyGeneratedIds()) {
+            throw new IllegalArgumentException("request " + request.getRequestId() + " has explicit ids");
+        }
+        BatchBuilder builder = new BatchBuilder(term, mappingVersion);
+        builder.addBlocks(request.getSources());
+        int itemCount = request.getItemCount();
+        if (request.hasRouting()) {
+            for (int index = 0; index < itemCount; index++) {
+                builder.addOperation(
+                        new Operation(
+                                firstSeqNo + index,
+                                OperationType.INDEX,
+                                null,
+                                request.getItem(index).routing(),
+                                1,
+                                Operation.NO_SEQ_NO,
+                                request.getRequestId(),
+                                index),
+                        index);
+            }
+            return builder.build();
+        }
+        builder.requestIds.add(request.getRequestId());
+        builder.operationCount = itemCount;
+        return builder.encodeBatch(
+                firstSeqNo,
+                firstSeqNo + itemCount - 1,
+                (column, writer) -> PackedColumn.writeLinear(writer, column.generatedBase, column.generatedSlope));
+    }
+
+    /** See {@link SourceBlocks.Builder#addBlocks}. */
+    public int addBlocks(SourceBlocks blocks) {
+        return sources.addBlocks(blocks);
+    }
+
+    /** See {@link SourceBlocks.Builder#addSource}. */
+    public int addSource(byte[] bytes, int offset, int length) {
+        return sources.addSource(bytes, offset, length);
+    }
+
+    /** Adds an operation. The {@code sourceIndex} of a delete is never read. */
+    public void addOperation(Operation operation, int sourceIndex) {
+        long seqNo = operation.seqNo();
+        if (seqNo <= lastAddedSeqNo || operation.previousSeqNo() >= seqNo || "".equals(operation.explicitId())) {
+            throw new IllegalArgumentException("invalid " + operation + " after seqNo=" + lastAddedSeqNo);
+        }
+        if (operationCount == 0) {
+            firstAddedSeqNo = seqNo;
+        }
+        lastAddedSeqNo = seqNo;
+        if (operationCount == columns[0].length) {
+            Arrays.setAll(columns, index -> Arrays.copyOf(columns[index], operationCount * 4));
+        }
+        if (requestIds.isEmpty() || !requestIds.getLast().equals(operation.requestId())) {
+            requestIds.add(operation.requestId());
+        }
+        setValue(BatchColumn.SEQ_NO_OFFSET, seqNo);
+        setValue(BatchColumn.DELETE_FLAG, operation.type() == OperationType.DELETE ? 1 : 0);
+        setValue(BatchColumn.VERSION, operation.version());
+        setValue(BatchColumn.PREVIOUS_DISTANCE, operation.previousSeqNo() < 0 ? 0 : seqNo - operation.previousSeqNo());
+        setValue(BatchColumn.REQUEST_INDEX, requestIds.size() - 1L);
+        setValue(BatchColumn.ITEM_INDEX, operation.itemIndex());
+        setValue(BatchColumn.SOURCE_INDEX, sourceIndex);
+        setValue(BatchColumn.ID_LENGTH, appendKeyPart(operation.explicitId()));
+        appendKeyPart(operation.routing());
+        setValue(BatchColumn.KEY_END, keys.getLength());
+        operationCount++;
+    }
+
+    /** Copies one operation of {@code batch} with its source, which is compressed again. */
+    public void copyOperation(Batch batch, int operationIndex, SourceReader reader) {
+        if (batch.getTerm() != term || batch.getMappingVersion() != mappingVersion) {
+            throw new IllegalArgumentException(
+                    batch + " differs from term=" + term + ", mappingVersion=" + mappingVersion);
+        }
+        Operation operation = batch.getOperation(operationIndex);
+        if (operation.type() == OperationType.DELETE) {
+            addOperation(operation, addSource(EMPTY_SOURCE, 0, 0));
+        } else {
+            reader.seek(batch, operationIndex);
+            addOperation(operation, addSource(reader.getBuffer(), reader.getOffset(), reader.getLength()));
+        }
+    }
+
+    public int getOperationCount() {
+        return operationCount;
+    }
+
+    /** Builds a batch whose range runs from its first operation to its last. */
+    public Batch build() {
+        return build(firstAddedSeqNo, lastAddedSeqNo);
+    }
+
+    /** Builds a batch with an inclusive range that contains all its operations, of which there may be none. Call it once. */
+    public Batch build(long firstSeqNo, long lastSeqNo) {
+        if (operationCount > 0 && (firstAddedSeqNo < firstSeqNo || lastAddedSeqNo > lastSeqNo)) {
+            throw new IllegalArgumentException("range " + firstSeqNo + ".." + lastSeqNo + " excludes operations "
+                    + firstAddedSeqNo + ".." + lastAddedSeqNo);
+        }
+        long[] seqNos = columns[BatchColumn.SEQ_NO_OFFSET.ordinal()];
+        for (int index = 0; index < operationCount; index++) {
+            seqNos[index] -= firstSeqNo;
+        }
+        return encodeBatch(
+                firstSeqNo,
+                lastSeqNo,
+                (column, writer) -> PackedColumn.writeValues(writer, columns[column.ordinal()], operationCount));
+    }
+
+    private Batch encodeBatch(long firstSeqNo, long lastSeqNo, BiConsumer<BatchColumn, WireWriter> columnEncoder) {
+        if (firstSeqNo < 0 || lastSeqNo < firstSeqNo) {
+            throw new IllegalArgumentException("invalid range: firstSeqNo=" + firstSeqNo + ", lastSeqNo=" + lastSeqNo);
+        }
+        SourceBlocks blocks = sources.build();
+        WireWriter writer = new WireWriter(256 + keys.getLength());
+        writer.reserveBytes(Batch.PREFIX_BYTES);
+        writer.writeVarLong(term).writeVarLong(firstSeqNo).writeVarLong(lastSeqNo - firstSeqNo + 1);
+        writer.writeVarLong(mappingVersion).writeVarInt(operationCount).writeCollection(requestIds, RequestId::writeTo);
+        for (BatchColumn column : BatchColumn.ALL) {
+            columnEncoder.accept(column, writer);
+        }
+        writer.writeVarInt(keys.getLength()).writeRawBytes(keys.getBuffer(), 0, keys.getLength());
+        blocks.writeTable(writer);
+        int metadataLength = writer.getLength();
+        blocks.writeBlocks(writer);
+
+        byte[] buffer = writer.getBuffer();
+        buffer[Batch.FORMAT_VERSION_OFFSET] = Batch.FORMAT_VERSION;
+        LittleEndian.putInt(buffer, Batch.ENCODED_LENGTH_OFFSET, writer.getLength());
+        LittleEndian.putInt(buffer, Batch.METADATA_LENGTH_OFFSET, metadataLength);
+        LittleEndian.putInt(
+                buffer,
+                0,
+                Checksums.computeCrc32c(
+                        buffer, Batch.FORMAT_VERSION_OFFSET, metadataLength - Batch.FORMAT_VERSION_OFFSET));
+        return Batch.wrap(buffer, 0, writer.getLength());
+    }
+
+    private void setValue(BatchColumn column, long value) {
+        columns[column.ordinal()][operationCount] = value;
+    }
+
+    /** Returns the byte length of {@code text}. */
+    private int appendKeyPart(@Nullable String text) {
+        if (text == null) {
+            return 0;
+        }
+        byte[] bytes = text.getBytes(UTF_8);
+        keys.writeRawBytes(bytes, 0, bytes.length);
+        return bytes.length;
+    }
+}

@@ -1,0 +1,53 @@
+package io.seqstore.common.batch;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import io.seqstore.common.CorruptDataException;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/** zstd with pooled native contexts. A pool, unlike a thread-local, also serves virtual threads. */
+final class BlockCodec {
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final Deque<Compressor> COMPRESSORS = new ConcurrentLinkedDeque<>();
+    private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
+
+    private record Compressor(ZstdCompressCtx context, byte[] outputBuffer) {}
+
+    private BlockCodec() {}
+
+    /** Returns a zstd frame that is shorter than {@code length}, or else a copy of the input. */
+    static byte[] compressBlock(byte[] payload, int length) {
+        Compressor compressor = COMPRESSORS.pollFirst();
+        if (compressor == null) {
+            compressor = new Compressor(
+                    new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL), new byte[2 * SourceBlocks.TARGET_BLOCK_BYTES]);
+        }
+        int bound = Math.toIntExact(Zstd.compressBound(length));
+        byte[] output = bound <= compressor.outputBuffer.length ? compressor.outputBuffer : new byte[bound];
+        int compressedLength = compressor.context.compressByteArray(output, 0, output.length, payload, 0, length);
+        byte[] stored =
+                compressedLength < length ? Arrays.copyOf(output, compressedLength) : Arrays.copyOf(payload, length);
+        COMPRESSORS.addFirst(compressor);
+        return stored;
+    }
+
+    static void decompressBlock(byte[] stored, int offset, int storedLength, byte[] target, int rawLength) {
+        ZstdDecompressCtx context = Objects.requireNonNullElseGet(DECOMPRESSORS.pollFirst(), ZstdDecompressCtx::new);
+        try {
+            int actualLength = context.decompressByteArray(target, 0, target.length, stored, offset, storedLength);
+            if (actualLength != rawLength) {
+                throw new CorruptDataException(
+                        "block decompressed to " + actualLength + " bytes, rawLength=" + rawLength);
+            }
+        } catch (ZstdException e) {
+            throw new CorruptDataException("invalid zstd frame of storedLength=" + storedLength, e);
+        } finally {
+            DECOMPRESSORS.addFirst(context);
+        }
+    }
+}

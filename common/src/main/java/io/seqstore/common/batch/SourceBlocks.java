@@ -1,0 +1,214 @@
+package io.seqstore.common.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable list of document sources, in checksummed zstd blocks. {@link SourceReader} reads them. */
+public final class SourceBlocks {
+    /** A block is closed once it holds this many source bytes. */
+    public static final int TARGET_BLOCK_BYTES = 64 * 1024;
+
+    /** A smaller block stays uncompressed: zstd's cost per frame would exceed the saving. */
+    public static final int MIN_COMPRESSED_BLOCK_BYTES = 8 * 1024;
+
+    /** A block whose stored bytes start at {@code offset} in {@code buffer}, or in the loader's batch if that is null. */
+    record Block(
+            int sourceCount,
+            int rawLength,
+            int storedLength,
+            int checksum,
+            byte @Nullable [] buffer,
+            int offset,
+            @Nullable BlockLoader loader) {
+        boolean isCompressed() {
+            return storedLength < rawLength;
+        }
+
+        /** Returns the stored bytes, verified if they come from the loader. */
+        WireReader openStoredBytes() {
+            if (buffer != null) {
+                return new WireReader(buffer, offset, storedLength);
+            }
+            byte[] loaded = requireNonNull(loader).loadBytes(offset, storedLength);
+            Checksums.verifyCrc32c(loaded, 0, storedLength, checksum, "source block");
+            return new WireReader(loaded, 0, storedLength);
+        }
+    }
+
+    private final List<Block> blocks;
+    private final int[] firstSourceIndices;
+
+    private SourceBlocks(List<Block> blocks) {
+        this.blocks = blocks;
+        firstSourceIndices = new int[blocks.size() + 1];
+        for (int index = 0; index < blocks.size(); index++) {
+            firstSourceIndices[index + 1] = firstSourceIndices[index] + blocks.get(index).sourceCount;
+        }
+    }
+
+    public int getSourceCount() {
+        return firstSourceIndices[blocks.size()];
+    }
+
+    public int getBlockCount() {
+        return blocks.size();
+    }
+
+    public long getRawBytes() {
+        long total = 0;
+        for (Block block : blocks) {
+            total += block.rawLength;
+        }
+        return total;
+    }
+
+    public int getStoredBytes() {
+        int total = 0;
+        for (Block block : blocks) {
+            total = Math.addExact(total, block.storedLength);
+        }
+        return total;
+    }
+
+    public void writeTo(WireWriter writer) {
+        writeTable(writer);
+        writeBlocks(writer);
+    }
+
+    /** Verifies the checksums. The result shares the reader's array. */
+    public static SourceBlocks readFrom(WireReader reader) {
+        return readFrom(reader, null, 0);
+    }
+
+    /** With a {@code loader}, reads only the table; the first block is at {@code firstBlockOffset} for the loader. */
+    static SourceBlocks readFrom(WireReader reader, @Nullable BlockLoader loader, int firstBlockOffset) {
+        List<Block> blocks = reader.readList(entry ->
+                new Block(entry.readVarInt(), entry.readVarInt(), entry.readVarInt(), entry.readInt(), null, 0, null));
+        int offset = loader == null ? reader.getPosition() : firstBlockOffset;
+        byte[] buffer = loader == null ? reader.getBuffer() : null;
+        for (int index = 0; index < blocks.size(); index++) {
+            Block entry = blocks.get(index);
+            if (buffer != null) {
+                Checksums.verifyCrc32c(
+                        buffer,
+                        reader.skipBytes(entry.storedLength),
+                        entry.storedLength,
+                        entry.checksum,
+                        "source block");
+            }
+            blocks.set(
+                    index,
+                    new Block(
+                            entry.sourceCount,
+                            entry.rawLength,
+                            entry.storedLength,
+                            entry.checksum,
+                            buffer,
+                            offset,
+                            loader));
+            offset += entry.storedLength;
+        }
+        return new SourceBlocks(blocks);
+    }
+
+    void writeTable(WireWriter writer) {
+        writer.writeCollection(
+                blocks,
+                (block, entry) -> entry.writeVarInt(block.sourceCount)
+                        .writeVarInt(block.rawLength)
+                        .writeVarInt(block.storedLength)
+                        .writeInt(block.checksum));
+    }
+
+    void writeBlocks(WireWriter writer) {
+        int offset = writer.reserveBytes(getStoredBytes());
+        for (Block block : blocks) {
+            WireReader stored = block.openStoredBytes();
+            System.arraycopy(stored.getBuffer(), stored.getPosition(), writer.getBuffer(), offset, block.storedLength);
+            offset += block.storedLength;
+        }
+    }
+
+    int findBlockIndex(int sourceIndex) {
+        Objects.checkIndex(sourceIndex, getSourceCount());
+        int position = Arrays.binarySearch(firstSourceIndices, sourceIndex);
+        return position >= 0 ? position : -position - 2;
+    }
+
+    Block getBlock(int blockIndex) {
+        return blocks.get(blockIndex);
+    }
+
+    int getFirstSourceIndex(int blockIndex) {
+        return firstSourceIndices[blockIndex];
+    }
+
+    /** Compresses on the calling thread as blocks fill. It is empty, and reusable, after {@link #build}. */
+    public static final class Builder {
+        private final List<Block> blocks = new ArrayList<>();
+        private final WireWriter payload = new WireWriter(0);
+        private final WireWriter sourceLengths = new WireWriter(0);
+        private int pendingSourceCount;
+        private int sourceCount;
+
+        /** Copies the bytes and returns the index of the source. */
+        public int addSource(byte[] bytes, int offset, int length) {
+            payload.writeRawBytes(bytes, offset, length);
+            sourceLengths.writeVarInt(length);
+            pendingSourceCount++;
+            if (payload.getLength() >= TARGET_BLOCK_BYTES) {
+                closeBlock();
+            }
+            return sourceCount++;
+        }
+
+        /** Appends the blocks of {@code sources} without recompression and returns the index of their first source. */
+        public int addBlocks(SourceBlocks sources) {
+            closeBlock();
+            blocks.addAll(sources.blocks);
+            int firstSourceIndex = sourceCount;
+            sourceCount += sources.getSourceCount();
+            return firstSourceIndex;
+        }
+
+        public SourceBlocks build() {
+            closeBlock();
+            SourceBlocks result = new SourceBlocks(List.copyOf(blocks));
+            blocks.clear();
+            sourceCount = 0;
+            return result;
+        }
+
+        private void closeBlock() {
+            if (pendingSourceCount == 0) {
+                return;
+            }
+            int sourceByteCount = payload.getLength();
+            payload.writeRawBytes(sourceLengths.getBuffer(), 0, sourceLengths.getLength())
+                    .writeInt(sourceByteCount);
+            int rawLength = payload.getLength();
+            byte[] stored = rawLength < MIN_COMPRESSED_BLOCK_BYTES
+                    ? payload.toByteArray()
+                    : BlockCodec.compressBlock(payload.getBuffer(), rawLength);
+            blocks.add(new Block(
+                    pendingSourceCount,
+                    rawLength,
+                    stored.length,
+                    Checksums.computeCrc32c(stored, 0, stored.length),
+                    stored,
+                    0,
+                    null));
+            payload.clear();
+            sourceLengths.clear();
+            pendingSourceCount = 0;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.seqstore.common.batch;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The immutable items that a coordinator sends to one primary. Item {@code i} has source {@code i}; a delete's is empty. */
+public final class WriteRequest {
+    private final RequestId requestId;
+    private final SourceBlocks sources;
+
+    /** Empty if no item has an id or a routing. */
+    private final List<WriteItem> items;
+
+    private final boolean hasExplicitId;
+    private final boolean hasRouting;
+
+    private WriteRequest(RequestId requestId, List<WriteItem> items, SourceBlocks sources) {
+        boolean foundId = false;
+        boolean foundRouting = false;
+        for (WriteItem item : items) {
+            foundId |= item.id() != null;
+            foundRouting |= item.routing() != null;
+        }
+        this.requestId = requestId;
+        this.sources = sources;
+        this.hasExplicitId = foundId;
+        this.hasRouting = foundRouting;
+        this.items = foundId || foundRouting ? List.copyOf(items) : List.of();
+    }
+
+    /** Verifies the block checksums. The result shares the reader's array. */
+    public static WriteRequest readFrom(WireReader reader) {
+        return new WriteRequest(
+                RequestId.readFrom(reader), reader.readList(WriteItem::readFrom), SourceBlocks.readFrom(reader));
+    }
+
+    public void writeTo(WireWriter writer) {
+        requestId.writeTo(writer);
+        writer.writeCollection(items, WriteItem::writeTo);
+        sources.writeTo(writer);
+    }
+
+    /** Returns the same items under another id, which is safe only if no primary can have executed this request. */
+    public WriteRequest withRequestId(RequestId newRequestId) {
+        return new WriteRequest(newRequestId, items, sources);
+    }
+
+    public RequestId getRequestId() {
+        return requestId;
+    }
+
+    public int getItemCount() {
+        return sources.getSourceCount();
+    }
+
+    public WriteItem getItem(int itemIndex) {
+        return items.isEmpty() ? WriteItem.GENERATED : items.get(itemIndex);
+    }
+
+    /** Returns the explicit or generated id of an item. */
+    public String getId(int itemIndex) {
+        String id = getItem(itemIndex).id();
+        return id != null ? id : GeneratedIds.formatId(requestId, itemIndex);
+    }
+
+    public SourceBlocks getSources() {
+        return sources;
+    }
+
+    public boolean hasOnlyGeneratedIds() {
+        return !hasExplicitId;
+    }
+
+    public boolean hasRouting() {
+        return hasRouting;
+    }
+
+    /** Compresses on the calling thread. It is empty, and reusable, after {@link #build}. */
+    public static final class Builder {
+        private final List<WriteItem> items = new ArrayList<>();
+        private final SourceBlocks.Builder sources = new SourceBlocks.Builder();
+
+        /** Copies the source bytes. A request holds at most {@link GeneratedIds#MAX_ITEM_COUNT} items. */
+        public Builder addItem(WriteItem item, byte[] source, int offset, int length) {
+            if (items.size() == GeneratedIds.MAX_ITEM_COUNT) {
+                throw new IllegalStateException("request already has the maximum itemCount=" + items.size());
+            }
+            items.add(item);
+            sources.addSource(source, offset, length);
+            return this;
+        }
+
+        public Builder addItem(WriteItem item, byte[] source) {
+            return addItem(item, source, 0, source.length);
+        }
+
+        public int getItemCount() {
+            return items.size();
+        }
+
+        public WriteRequest build(RequestId requestId) {
+            WriteRequest request = new WriteRequest(requestId, items, sources.build());
+            items.clear();
+            return request;
+        }
+    }
+}

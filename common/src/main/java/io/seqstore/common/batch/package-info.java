@@ -1,0 +1,23 @@
+/**
+ * The batch encoding that the wire, the write-ahead log, segments and catch-up share.
+ *
+ * <p>Format version 1. Fixed-width integers are little-endian; {@code var} is LEB128 and {@code svar} is zigzag LEB128.
+ *
+ * <pre>
+ * batch    = prefix metadata block*
+ * prefix   = checksum:int32 formatVersion:int8 encodedLength:int32 metadataLength:int32
+ * metadata = term:var firstSeqNo:var slotCount:var mappingVersion:var operationCount:var
+ *            requestCount:var (requestIdHigh:int64 requestIdLow:int64)*
+ *            column{9} keyByteCount:var keyBytes
+ *            blockCount:var (sourceCount:var rawLength:var storedLength:var checksum:int32)*
+ * column   = width:int8 base:svar slope:svar residual{operationCount}
+ * block    = payload, as one zstd frame if storedLength is less than rawLength
+ * payload  = source* sourceLength:var* sourceByteCount:int32
+ * </pre>
+ *
+ * <p>Both lengths in the prefix count from the start of the batch. The prefix checksum (CRC32C) covers everything from
+ * {@code formatVersion} to the end of the metadata; a block checksum covers the stored bytes of the block. Row {@code i} of a
+ * column has the value {@code base + slope * i + residual[i]}, with unsigned residuals of {@code width} bytes. The columns
+ * are those of {@link io.seqstore.common.batch.BatchColumn}, in order. All have width 0 in a batch of generated ids.
+ */
+package io.seqstore.common.batch;

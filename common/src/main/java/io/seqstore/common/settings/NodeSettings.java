@@ -1,0 +1,67 @@
+package io.seqstore.common.settings;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** The node settings that several modules read. */
+public final class NodeSettings {
+    public static final Setting<String> CLUSTER_NAME =
+            new Setting<>("cluster.name", "seqstore", NodeSettings::parseName);
+    public static final Setting<String> NODE_NAME = new Setting<>("node.name", "node-1", NodeSettings::parseName);
+    public static final Setting<List<String>> NODE_ROLES =
+            Setting.ofList("node.roles", "controller,data", NodeSettings::parseRole);
+    public static final Setting<String> NODE_RACK = Setting.ofString("node.rack", "default");
+    public static final Setting<String> NODE_HOST_ID = Setting.ofString("node.host_id", "");
+    public static final Setting<Integer> NODE_PROCESSORS =
+            Setting.ofInt("node.processors", Runtime.getRuntime().availableProcessors(), 1, 4096);
+    public static final Setting<Path> PATH_DATA = new Setting<>("path.data", "data", Path::of);
+    public static final Setting<String> NETWORK_HOST = Setting.ofString("network.host", "127.0.0.1");
+    public static final Setting<String> NETWORK_PUBLISH_HOST = Setting.ofString("network.publish_host", "");
+    public static final Setting<Integer> HTTP_PORT = Setting.ofInt("http.port", 9200, 0, 65535);
+    public static final Setting<Integer> TRANSPORT_PORT = Setting.ofInt("transport.port", 9300, 0, 65534);
+    public static final Setting<List<ControllerAddress>> CLUSTER_CONTROLLERS =
+            Setting.ofList("cluster.controllers", "", ControllerAddress::parse);
+    public static final Setting<Boolean> SECURITY_ENABLED = Setting.ofBoolean("security.enabled", false);
+
+    public static final List<Setting<?>> ALL = List.of(
+            CLUSTER_NAME,
+            NODE_NAME,
+            NODE_ROLES,
+            NODE_RACK,
+            NODE_HOST_ID,
+            NODE_PROCESSORS,
+            PATH_DATA,
+            NETWORK_HOST,
+            NETWORK_PUBLISH_HOST,
+            HTTP_PORT,
+            TRANSPORT_PORT,
+            CLUSTER_CONTROLLERS,
+            SECURITY_ENABLED);
+
+    private NodeSettings() {}
+
+    /** Returns {@code network.publish_host}, which defaults to {@code network.host}. */
+    public static String getPublishHost(Settings settings) {
+        return settings.get(settings.contains(NETWORK_PUBLISH_HOST) ? NETWORK_PUBLISH_HOST : NETWORK_HOST);
+    }
+
+    /** Returns {@code node.host_id}, which defaults to the publish host. */
+    public static String getHostId(Settings settings) {
+        return settings.contains(NODE_HOST_ID) ? settings.get(NODE_HOST_ID) : getPublishHost(settings);
+    }
+
+    private static String parseName(String name) {
+        if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,127}")) {
+            throw new IllegalArgumentException(
+                    "expected 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit");
+        }
+        return name;
+    }
+
+    private static String parseRole(String role) {
+        if (!role.equals("controller") && !role.equals("data")) {
+            throw new IllegalArgumentException("expected [controller] or [data], found [" + role + "]");
+        }
+        return role;
+    }
+}

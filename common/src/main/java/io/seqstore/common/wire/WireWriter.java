@@ -1,0 +1,139 @@
+package io.seqstore.common.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.ShardId;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes values into a growing array. Fixed-width integers are little-endian. Not thread-safe. */
+public final class WireWriter {
+    private byte[] buffer;
+    private int length;
+
+    public WireWriter() {
+        this(128);
+    }
+
+    public WireWriter(int initialCapacity) {
+        buffer = new byte[initialCapacity];
+    }
+
+    public WireWriter writeByte(int value) {
+        int offset = reserveBytes(1);
+        buffer[offset] = (byte) value;
+        return this;
+    }
+
+    public WireWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    public WireWriter writeInt(int value) {
+        int offset = reserveBytes(Integer.BYTES);
+        LittleEndian.putInt(buffer, offset, value);
+        return this;
+    }
+
+    public WireWriter writeLong(long value) {
+        int offset = reserveBytes(Long.BYTES);
+        LittleEndian.putLong(buffer, offset, value);
+        return this;
+    }
+
+    public WireWriter writeDouble(double value) {
+        return writeLong(Double.doubleToRawLongBits(value));
+    }
+
+    /** Writes LEB128. A negative value round-trips in 5 bytes. */
+    public WireWriter writeVarInt(int value) {
+        return writeVarLong(Integer.toUnsignedLong(value));
+    }
+
+    /** Writes LEB128. A negative value round-trips in 10 bytes. */
+    public WireWriter writeVarLong(long value) {
+        long remaining = value;
+        while ((remaining & ~0x7FL) != 0) {
+            writeByte((int) remaining | 0x80);
+            remaining >>>= 7;
+        }
+        return writeByte((int) remaining);
+    }
+
+    /** Writes zigzag LEB128, which is short for small negative values. */
+    public WireWriter writeSignedVarLong(long value) {
+        return writeVarLong((value << 1) ^ (value >> 63));
+    }
+
+    /** Writes the bytes without a length. */
+    public WireWriter writeRawBytes(byte[] bytes, int offset, int byteCount) {
+        int targetOffset = reserveBytes(byteCount);
+        System.arraycopy(bytes, offset, buffer, targetOffset, byteCount);
+        return this;
+    }
+
+    /** Writes the length, then the bytes. */
+    public WireWriter writeByteArray(byte[] bytes) {
+        return writeVarInt(bytes.length).writeRawBytes(bytes, 0, bytes.length);
+    }
+
+    public WireWriter writeString(String value) {
+        return writeByteArray(value.getBytes(UTF_8));
+    }
+
+    public WireWriter writeOptionalString(@Nullable String value) {
+        return value == null ? writeBoolean(false) : writeBoolean(true).writeString(value);
+    }
+
+    /** Writes the ordinal, so new constants must be appended. */
+    public WireWriter writeEnum(Enum<?> value) {
+        return writeVarInt(value.ordinal());
+    }
+
+    public WireWriter writeShardId(ShardId shardId) {
+        return writeVarLong(shardId.indexId()).writeVarInt(shardId.shardNumber());
+    }
+
+    /** Writes the size, then each element, as in {@code writeCollection(items, Item::writeTo)}. */
+    public <T> WireWriter writeCollection(Collection<T> elements, BiConsumer<T, WireWriter> encoder) {
+        writeVarInt(elements.size());
+        for (T element : elements) {
+            encoder.accept(element, this);
+        }
+        return this;
+    }
+
+    /** Appends {@code byteCount} unspecified bytes and returns their offset. It may replace the buffer. */
+    public int reserveBytes(int byteCount) {
+        int offset = length;
+        length = Math.addExact(offset, byteCount);
+        if (length > buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(length + 64, buffer.length * 2));
+        }
+        return offset;
+    }
+
+    /** Returns the backing array, valid up to {@link #getLength} and until the next write. */
+    public byte[] getBuffer() {
+        return buffer;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public void clear() {
+        length = 0;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(buffer, length);
+    }
+
+    /** Returns a reader that shares the backing array. */
+    public WireReader toReader() {
+        return new WireReader(buffer, 0, length);
+    }
+}

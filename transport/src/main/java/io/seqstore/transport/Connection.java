@@ -1,0 +1,137 @@
+package io.seqstore.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Frames on one socket. Any thread may enqueue; all else runs on the channel's event loop. */
+abstract class Connection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    /** Small frames are coalesced, and large ones split, into buffers of this size. */
+    private static final int WRITE_BUFFER_BYTES = 128 * 1024;
+
+    /** A frame is accepted whenever less than this is queued, so one frame may exceed it. */
+    private static final long MAX_QUEUED_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16L << 20, 256L << 20);
+
+    private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final FrameDecoder decoder = new FrameDecoder();
+    private volatile @Nullable Channel writableChannel;
+
+    abstract void handleFrame(ChannelHandlerContext context, Frame frame);
+
+    int getMaxPayloadBytes() {
+        return Frame.MAX_PAYLOAD_BYTES;
+    }
+
+    void onBytesRead() {}
+
+    void onFramesWritten(Channel channel) {}
+
+    /** Returns false if the queue is full. */
+    final boolean enqueueFrame(Frame frame) {
+        if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+            return false;
+        }
+        queuedBytes.addAndGet(frame.getEncodedLength());
+        queue.add(frame);
+        Channel channel = writableChannel;
+        if (channel != null && drainScheduled.compareAndSet(false, true)) {
+            try {
+                channel.eventLoop().execute(() -> drainQueue(channel));
+            } catch (RejectedExecutionException e) {
+                LOG.debug("discarding messageType={}: the transport is closed", frame.messageType());
+            }
+        }
+        return true;
+    }
+
+    final long getQueuedBytes() {
+        return queuedBytes.get();
+    }
+
+    final boolean hasStartedWriting() {
+        return writableChannel != null;
+    }
+
+    final void startWriting(Channel channel) {
+        writableChannel = channel;
+        drainQueue(channel);
+    }
+
+    private void drainQueue(Channel channel) {
+        drainScheduled.set(false);
+        ByteBuf buffer = null;
+        Frame frame;
+        while (channel.isWritable() && (frame = queue.poll()) != null) {
+            long pendingBytes = queuedBytes.getAndAdd(-frame.getEncodedLength());
+            buffer = reserveBuffer(channel, buffer, Frame.HEADER_BYTES, pendingBytes);
+            frame.writeHeader(buffer);
+            for (int offset = 0; offset < frame.length(); ) {
+                buffer = reserveBuffer(channel, buffer, 1, pendingBytes - offset);
+                int byteCount = Math.min(frame.length() - offset, buffer.writableBytes());
+                buffer.writeBytes(frame.payload(), offset, byteCount);
+                offset += byteCount;
+            }
+        }
+        if (buffer != null) {
+            channel.writeAndFlush(buffer, channel.voidPromise());
+            onFramesWritten(channel);
+        }
+    }
+
+    private static ByteBuf reserveBuffer(
+            Channel channel, @Nullable ByteBuf current, int requiredBytes, long pendingBytes) {
+        if (current != null) {
+            if (current.writableBytes() >= requiredBytes) {
+                return current;
+            }
+            channel.write(current, channel.voidPromise());
+        }
+        return channel.alloc().ioBuffer((int) Math.min(WRITE_BUFFER_BYTES, pendingBytes));
+    }
+
+    @Override
+    public final void channelWritabilityChanged(ChannelHandlerContext context) {
+        Channel channel = writableChannel;
+        if (channel != null && channel.isWritable()) {
+            // This event can fire inside drainQueue, which is not reentrant.
+            channel.eventLoop().execute(() -> drainQueue(channel));
+        }
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        try {
+            Frame frame;
+            while ((frame = decoder.decodeFrame(input, getMaxPayloadBytes())) != null) {
+                handleFrame(context, frame);
+            }
+            onBytesRead();
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("closing the connection with {}: {}", context.channel().remoteAddress(), cause.toString());
+        }
+        context.close();
+    }
+}

@@ -1,0 +1,72 @@
+package io.seqstore.transport;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A received message or request. Any thread may respond, once. */
+public final class InboundMessage {
+    private final Handshake sender;
+    private final Frame.Kind kind;
+    private final int messageType;
+    private final long correlationId;
+    private final WireReader payload;
+    private final Consumer<Frame> responseSink;
+
+    InboundMessage(Handshake sender, Frame frame, Consumer<Frame> responseSink) {
+        this.sender = sender;
+        this.kind = frame.kind();
+        this.messageType = frame.messageType();
+        this.correlationId = frame.correlationId();
+        this.payload = frame.openPayload();
+        this.responseSink = responseSink;
+    }
+
+    /** Returns the name of the sending node. */
+    public String getSender() {
+        return sender.nodeName();
+    }
+
+    public Endpoint getSenderEndpoint() {
+        return sender.endpoint();
+    }
+
+    public int getMessageType() {
+        return messageType;
+    }
+
+    /** Returns the payload. Its array is never reused, so decoded values may share it. */
+    public WireReader getPayload() {
+        return payload;
+    }
+
+    /** Takes ownership of {@code response}. It has no effect for a one-way message. */
+    public void respond(WireWriter response) {
+        sendResponse(Frame.Kind.RESPONSE, response);
+    }
+
+    /** Fails the sender's future with {@code StoreException.from(failure)}. */
+    public void respondWithFailure(Throwable failure) {
+        WireWriter writer = new WireWriter();
+        StoreException.from(failure).writeTo(writer);
+        sendResponse(Frame.Kind.FAILURE, writer);
+    }
+
+    /** Responds with the outcome of {@code response}. */
+    public void respondWhenComplete(CompletableFuture<WireWriter> response) {
+        response.thenAccept(this::respond).whenComplete((ignored, failure) -> {
+            if (failure != null) {
+                respondWithFailure(failure);
+            }
+        });
+    }
+
+    private void sendResponse(Frame.Kind responseKind, WireWriter response) {
+        if (kind == Frame.Kind.REQUEST) {
+            responseSink.accept(new Frame(responseKind, messageType, correlationId, response));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.seqstore.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Endpoint;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection that this node opened. If written frames draw no bytes from the peer, it pings and finally closes: after a
+ * partition, TCP's retransmission backoff would otherwise keep it unusable for minutes. An idle connection sends nothing.
+ */
+final class OutboundConnection extends Connection {
+    /** Checks are one second apart. They are counted, not timed, so a pause of this process closes nothing. */
+    private static final int MAX_UNANSWERED_CHECKS = 8;
+
+    private final PendingRequests pendingRequests = new PendingRequests();
+    private volatile boolean closed;
+    private volatile String closeReason = "connection closed";
+    private @Nullable ScheduledFuture<?> livenessTimer;
+    private boolean awaitingBytes;
+    private int unansweredCheckCount;
+
+    PendingRequests getPendingRequests() {
+        return pendingRequests;
+    }
+
+    @Override
+    void handleFrame(ChannelHandlerContext context, Frame frame) {
+        switch (frame.kind()) {
+            case RESPONSE, FAILURE -> pendingRequests.completeRequest(frame);
+            case PONG -> {}
+            case REFUSAL -> throw new TransportException(frame.openPayload().readString(), false);
+            default -> throw new CorruptDataException("unexpected frame kind=" + frame.kind());
+        }
+    }
+
+    @Override
+    void onBytesRead() {
+        awaitingBytes = false;
+        unansweredCheckCount = 0;
+    }
+
+    @Override
+    void onFramesWritten(Channel channel) {
+        awaitingBytes = true;
+        if (livenessTimer == null) {
+            livenessTimer = channel.eventLoop().schedule(() -> checkLiveness(channel), 1, TimeUnit.SECONDS);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        setCloseReason(cause);
+        super.exceptionCaught(context, cause);
+    }
+
+    void setCloseReason(Throwable cause) {
+        closeReason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    }
+
+    void markClosed() {
+        closed = true;
+    }
+
+    /** The closing thread and every requesting thread call this, so a request that races with the close also fails. */
+    void failRequestsIfClosed(Endpoint endpoint) {
+        if (closed) {
+            pendingRequests.failAll(
+                    new TransportException("no response from " + endpoint + ": " + closeReason, hasStartedWriting()));
+        }
+    }
+
+    private void checkLiveness(Channel channel) {
+        livenessTimer = null;
+        if (!channel.isActive() || (!awaitingBytes && pendingRequests.isEmpty() && getQueuedBytes() == 0)) {
+            return;
+        }
+        if (++unansweredCheckCount > MAX_UNANSWERED_CHECKS) {
+            closeReason = "the peer was silent for " + MAX_UNANSWERED_CHECKS + " s";
+            channel.close();
+            return;
+        }
+        enqueueFrame(Frame.PING);
+        onFramesWritten(channel);
+    }
+}

@@ -1,0 +1,322 @@
+package io.seqstore.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends messages and requests to other nodes, over connections opened on demand. Delivery is at most once, and in order
+ * per connection. Handlers, listeners and futures run on I/O threads and must not block. Thread-safe.
+ */
+public final class Transport implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+    /** The least time between two connection attempts to one endpoint on one lane. */
+    private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private record Route(Endpoint endpoint, Lane lane) {}
+
+    private final String clusterName;
+    private final String nodeName;
+    private final @Nullable TransportTls tls;
+    private final EventLoopGroup controlGroup;
+    private final EventLoopGroup sharedGroup;
+    private final Endpoint localEndpoint;
+    private final AtomicReferenceArray<MessageHandler> handlers = new AtomicReferenceArray<>(256);
+    private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
+    private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+    private final Map<Route, Long> connectTimesNanos = new ConcurrentHashMap<>();
+    private final PendingRequests localRequests = new PendingRequests();
+    private final EventLoop localDeliveryLoop;
+    private final AtomicLong nextCorrelationId = new AtomicLong();
+    private volatile String clusterUuid = "";
+    private volatile boolean closed;
+
+    private Transport(Settings settings, @Nullable TransportTls tls) throws IOException {
+        this.tls = tls;
+        clusterName = settings.get(NodeSettings.CLUSTER_NAME);
+        nodeName = settings.get(NodeSettings.NODE_NAME);
+        controlGroup = createGroup("control-io", 1);
+        sharedGroup = createGroup("io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16));
+        localDeliveryLoop = sharedGroup.next();
+        Endpoint bindEndpoint =
+                new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));
+        ChannelFuture bound = new ServerBootstrap()
+                .group(controlGroup)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.AUTO_READ, false)
+                .childHandler(createInitializer(channel -> {
+                    if (tls != null) {
+                        channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
+                    }
+                    channel.pipeline().addLast(new InboundConnection(this));
+                }))
+                .bind(bindEndpoint.host(), bindEndpoint.port())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            throw new IOException(
+                    "cannot listen on " + bindEndpoint + " (transport.port): " + bound.cause(), bound.cause());
+        }
+        localEndpoint = new Endpoint(
+                NodeSettings.getPublishHost(settings),
+                ((InetSocketAddress) bound.channel().localAddress()).getPort());
+        bound.channel().config().setAutoRead(true);
+    }
+
+    /** Listens on {@code network.host} and {@code transport.port}. A request for an unregistered type fails with 503. */
+    public static Transport start(Settings settings, @Nullable TransportTls tls) throws IOException {
+        return new Transport(settings, tls);
+    }
+
+    /** Returns the endpoint at which other nodes reach this one. Messages to it use no socket. */
+    public Endpoint getLocalEndpoint() {
+        return localEndpoint;
+    }
+
+    /** Returns the I/O threads of all lanes but CONTROL, which other non-blocking work may share. */
+    public EventLoopGroup getEventLoopGroup() {
+        return sharedGroup;
+    }
+
+    /** From now on, new connections between this node and one with another cluster uuid are refused. */
+    public void setClusterUuid(String uuid) {
+        clusterUuid = uuid;
+    }
+
+    /** Registers the handler of a {@code messageType} from 1 to 255. */
+    public void registerHandler(int messageType, MessageHandler handler) {
+        if (handlers.getAndSet(messageType, handler) != null) {
+            throw new IllegalStateException("messageType=" + messageType + " already has a handler");
+        }
+    }
+
+    public void addDisconnectListener(Consumer<Disconnection> listener) {
+        disconnectListeners.add(listener);
+    }
+
+    /** Sends a one-way message and takes ownership of {@code payload}. Returns false if a full queue discarded it. */
+    public boolean send(Endpoint destination, Lane lane, int messageType, WireWriter payload) {
+        try {
+            return sendFrame(destination, lane, new Frame(Frame.Kind.MESSAGE, messageType, 0, payload), null);
+        } catch (RejectedExecutionException e) {
+            return false;
+        }
+    }
+
+    /**
+     * Sends a request and takes ownership of {@code payload}. The future fails with the peer's {@link StoreException}, or
+     * with {@link TransportException} on a timeout, a closed connection or a full queue.
+     */
+    public CompletableFuture<WireReader> request(
+            Endpoint destination, Lane lane, int messageType, WireWriter payload, Duration timeout) {
+        CompletableFuture<WireReader> response = new CompletableFuture<>();
+        Frame frame = new Frame(Frame.Kind.REQUEST, messageType, nextCorrelationId.incrementAndGet(), payload);
+        try {
+            Future<?> timer = selectTimerLoop(lane)
+                    .schedule(
+                            () -> response.completeExceptionally(new TransportException(
+                                    "no response from " + destination + " within " + timeout.toMillis() + " ms", true)),
+                            timeout.toNanos(),
+                            TimeUnit.NANOSECONDS);
+            response.whenComplete((result, failure) -> timer.cancel(false));
+            if (!sendFrame(destination, lane, frame, response)) {
+                response.completeExceptionally(
+                        new TransportException("the send queue to " + destination + " is full", false));
+            }
+        } catch (RejectedExecutionException e) {
+            response.completeExceptionally(new TransportException("node [" + nodeName + "] is shutting down", false));
+        }
+        return response;
+    }
+
+    /** Returns the bytes that wait to be written to {@code destination} on {@code lane}. */
+    public long getQueuedBytes(Endpoint destination, Lane lane) {
+        OutboundConnection connection = connections.get(new Route(destination, lane));
+        return connection == null ? 0 : connection.getQueuedBytes();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        var controlTermination = controlGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+        sharedGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        controlTermination.awaitUninterruptibly();
+        TransportException failure = new TransportException("node [" + nodeName + "] is shutting down", true);
+        localRequests.failAll(failure);
+        connections
+                .values()
+                .forEach(connection -> connection.getPendingRequests().failAll(failure));
+    }
+
+    static boolean shouldDropFrame(Endpoint destination, Lane lane, Frame frame) {
+        return FaultPoints.shouldDrop("transport.send", new MessageRoute(destination, lane, frame.messageType()));
+    }
+
+    Handshake createHandshake(Lane lane) {
+        return new Handshake(clusterName, clusterUuid, nodeName, localEndpoint, lane);
+    }
+
+    void dispatchMessage(InboundMessage message) {
+        MessageHandler handler = handlers.get(message.getMessageType());
+        if (handler == null) {
+            message.respondWithFailure(new TransportException(
+                    "node [" + nodeName + "] does not serve messageType=" + message.getMessageType(), false));
+            return;
+        }
+        try {
+            handler.handleMessage(message);
+        } catch (RuntimeException e) {
+            if (StoreException.from(e).getStatus() == 500) {
+                LOG.error(
+                        "handler of messageType={} from [{}] failed", message.getMessageType(), message.getSender(), e);
+            }
+            message.respondWithFailure(e);
+        }
+    }
+
+    void reportDisconnection(Disconnection disconnection) {
+        if (!closed) {
+            disconnectListeners.forEach(listener -> listener.accept(disconnection));
+        }
+    }
+
+    private boolean sendFrame(
+            Endpoint destination, Lane lane, Frame frame, @Nullable CompletableFuture<WireReader> response) {
+        OutboundConnection connection =
+                destination.equals(localEndpoint) ? null : getConnection(new Route(destination, lane));
+        if (response != null) {
+            (connection == null ? localRequests : connection.getPendingRequests())
+                    .addRequest(frame.correlationId(), response);
+        }
+        if (connection == null) {
+            InboundMessage message = new InboundMessage(createHandshake(lane), frame, localRequests::completeRequest);
+            (lane == Lane.CONTROL ? controlGroup : localDeliveryLoop).execute(() -> dispatchMessage(message));
+            return true;
+        }
+        boolean accepted = shouldDropFrame(destination, lane, frame) || connection.enqueueFrame(frame);
+        connection.failRequestsIfClosed(destination);
+        return accepted;
+    }
+
+    /** Prefers the calling thread, on which scheduling and cancelling need no wake-up. */
+    private EventExecutor selectTimerLoop(Lane lane) {
+        for (EventExecutor eventLoop : sharedGroup) {
+            if (eventLoop.inEventLoop()) {
+                return eventLoop;
+            }
+        }
+        return selectEventLoop(lane);
+    }
+
+    private EventLoop selectEventLoop(Lane lane) {
+        return (lane == Lane.CONTROL ? controlGroup : sharedGroup).next();
+    }
+
+    private OutboundConnection getConnection(Route route) {
+        OutboundConnection existing = connections.get(route);
+        return existing != null ? existing : connections.computeIfAbsent(route, this::scheduleConnection);
+    }
+
+    private OutboundConnection scheduleConnection(Route route) {
+        OutboundConnection connection = new OutboundConnection();
+        connection.enqueueFrame(createHandshake(route.lane).toFrame());
+        long nowNanos = System.nanoTime();
+        long connectNanos = connectTimesNanos.merge(
+                route, nowNanos, (previous, now) -> Math.max(now, previous + RECONNECT_INTERVAL_NANOS));
+        EventLoop eventLoop = selectEventLoop(route.lane);
+        eventLoop.schedule(
+                () -> openChannel(route, connection, eventLoop), connectNanos - nowNanos, TimeUnit.NANOSECONDS);
+        return connection;
+    }
+
+    private void openChannel(Route route, OutboundConnection connection, EventLoop eventLoop) {
+        Endpoint endpoint = route.endpoint;
+        ChannelFuture connected = new Bootstrap()
+                .group(eventLoop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(createInitializer(channel -> {
+                    if (tls != null) {
+                        channel.pipeline()
+                                .addLast(tls.clientContext()
+                                        .newHandler(channel.alloc(), endpoint.host(), endpoint.port()));
+                    }
+                    channel.pipeline().addLast(connection);
+                }))
+                .connect(endpoint.host(), endpoint.port());
+        connected.addListener(ignored -> {
+            if (connected.isSuccess()) {
+                connection.startWriting(connected.channel());
+                connected.channel().closeFuture().addListener(closeFuture -> removeConnection(route, connection));
+            } else {
+                connection.setCloseReason(connected.cause());
+                removeConnection(route, connection);
+            }
+        });
+    }
+
+    private void removeConnection(Route route, OutboundConnection connection) {
+        connections.remove(route, connection);
+        connection.markClosed();
+        connection.failRequestsIfClosed(route.endpoint);
+        reportDisconnection(new Disconnection(route.endpoint, route.lane, false));
+    }
+
+    private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> pipelineBuilder) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config()
+                        .setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 1 << 20))
+                        .setRecvByteBufAllocator(
+                                new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 256 << 10).maxMessagesPerRead(16));
+                pipelineBuilder.accept(channel);
+            }
+        };
+    }
+
+    private static EventLoopGroup createGroup(String threadName, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+    }
+}

@@ -1,0 +1,18 @@
+package io.seqstore.transport;
+
+import io.seqstore.common.StoreException;
+
+/** A request got no response. */
+public final class TransportException extends StoreException {
+    private final boolean possiblyDelivered;
+
+    TransportException(String reason, boolean possiblyDelivered) {
+        super(503, "node_not_connected_exception", reason);
+        this.possiblyDelivered = possiblyDelivered;
+    }
+
+    /** Returns false only if this attempt certainly did not reach the peer. */
+    public boolean isPossiblyDelivered() {
+        return possiblyDelivered;
+    }
+}

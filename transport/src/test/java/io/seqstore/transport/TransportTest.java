@@ -1,0 +1,144 @@
+package io.seqstore.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TransportTest {
+    private static final int ECHO = 1;
+    private static final int OTHER = 2;
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final List<Transport> transports = new ArrayList<>();
+
+    @AfterEach
+    void closeTransports() {
+        transports.forEach(Transport::close);
+    }
+
+    private Transport startTransport(String nodeName) throws IOException {
+        Transport transport = Transport.start(
+                Settings.EMPTY
+                        .withValue("node.name", nodeName)
+                        .withValue("transport.port", 0)
+                        .withValue("node.processors", 2),
+                null);
+        transport.registerHandler(
+                ECHO,
+                message -> message.respond(
+                        new WireWriter().writeByteArray(message.getPayload().readByteArray())));
+        transports.add(transport);
+        return transport;
+    }
+
+    private static StoreException getFailure(CompletableFuture<WireReader> response) {
+        return response.handle((result, failure) -> StoreException.from(failure))
+                .join();
+    }
+
+    @Test
+    void echoesPayloadsOfAllSizesOnEveryLaneAndLocally() throws IOException {
+        Transport sender = startTransport("sender");
+        Random random = new Random(1);
+        for (Endpoint destination : List.of(startTransport("receiver").getLocalEndpoint(), sender.getLocalEndpoint())) {
+            for (Lane lane : Lane.values()) {
+                List<CompletableFuture<Boolean>> comparisons = new ArrayList<>();
+                for (int index = 0; index < 60; index++) {
+                    byte[] payload = new byte[random.nextInt(1 << random.nextInt(23))];
+                    random.nextBytes(payload);
+                    comparisons.add(
+                            sender.request(destination, lane, ECHO, new WireWriter().writeByteArray(payload), TIMEOUT)
+                                    .thenApply(response -> Arrays.equals(response.readByteArray(), payload)));
+                }
+                assertThat(comparisons).allMatch(CompletableFuture::join);
+            }
+        }
+    }
+
+    @Test
+    void deliversMessagesInOrderWithTheSenderName() throws Exception {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        BlockingQueue<String> received = new LinkedBlockingQueue<>();
+        receiver.registerHandler(
+                OTHER,
+                message ->
+                        received.add(message.getSender() + message.getPayload().readVarInt()));
+        for (int index = 0; index < 50_000; index++) {
+            sender.send(receiver.getLocalEndpoint(), Lane.DATA, OTHER, new WireWriter().writeVarInt(index));
+        }
+        for (int index = 0; index < 50_000; index++) {
+            assertThat(received.poll(60, TimeUnit.SECONDS)).isEqualTo("sender" + index);
+        }
+    }
+
+    @Test
+    void reportsHandlerFailuresAndTimeouts() throws IOException {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        receiver.registerHandler(OTHER, message -> {
+            if (message.getPayload().readBoolean()) {
+                throw StoreException.ofIndexNotFound("logs");
+            }
+        });
+        Endpoint endpoint = receiver.getLocalEndpoint();
+        assertThat(getFailure(sender.request(endpoint, Lane.DATA, OTHER, new WireWriter().writeBoolean(true), TIMEOUT))
+                        .getStatus())
+                .isEqualTo(404);
+        assertThat(getFailure(sender.request(
+                        endpoint, Lane.DATA, OTHER, new WireWriter().writeBoolean(false), Duration.ofMillis(50))))
+                .hasMessageContaining("within 50 ms");
+    }
+
+    @Test
+    void tellsALostRequestFromOneThatWasNeverSent() throws Exception {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        Endpoint endpoint = receiver.getLocalEndpoint();
+        CountDownLatch received = new CountDownLatch(1);
+        receiver.registerHandler(OTHER, message -> received.countDown());
+        BlockingQueue<Disconnection> disconnections = new LinkedBlockingQueue<>();
+        sender.addDisconnectListener(disconnections::add);
+
+        CompletableFuture<WireReader> unanswered =
+                sender.request(endpoint, Lane.DATA, OTHER, new WireWriter(), TIMEOUT);
+        assertThat(received.await(60, TimeUnit.SECONDS)).isTrue();
+        receiver.close();
+
+        assertThat(((TransportException) getFailure(unanswered)).isPossiblyDelivered())
+                .isTrue();
+        assertThat(disconnections.poll(60, TimeUnit.SECONDS)).isEqualTo(new Disconnection(endpoint, Lane.DATA, false));
+        assertThat(((TransportException)
+                                getFailure(sender.request(endpoint, Lane.DATA, OTHER, new WireWriter(), TIMEOUT)))
+                        .isPossiblyDelivered())
+                .isFalse();
+    }
+
+    @Test
+    void refusesANodeOfAnotherCluster() throws IOException {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        sender.setClusterUuid("first");
+        receiver.setClusterUuid("second");
+        assertThat(getFailure(sender.request(
+                        receiver.getLocalEndpoint(), Lane.CONTROL, ECHO, new WireWriter().writeString("x"), TIMEOUT)))
+                .hasMessageContaining("refuses node [sender]");
+    }
+}

@@ -1,0 +1,53 @@
+package io.seqstore.cli.cluster;
+
+import static io.seqstore.cli.cluster.ClusterOptions.CONTROLLER_COUNT;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The identity, ports and files of one process of a local cluster. */
+public record LocalNode(String name, List<String> roles, String rack, int httpPort, int transportPort, Path directory) {
+    public static final String HOST = "127.0.0.1";
+
+    /** Returns data nodes, then dedicated controllers. All HTTP ports precede the transport and Raft ports. */
+    static List<LocalNode> createLayout(Path clusterDirectory, ClusterOptions options) {
+        int processCount = options.nodeCount() + (options.dedicatedControllers() ? CONTROLLER_COUNT : 0);
+        int transportPort = options.basePort() + processCount;
+        List<LocalNode> nodes = new ArrayList<>();
+        for (int index = 0; index < processCount; index++) {
+            boolean data = index < options.nodeCount();
+            boolean controller = options.dedicatedControllers() ? !data : index < CONTROLLER_COUNT;
+            int ordinal = data ? index : index - options.nodeCount();
+            String name = (data ? "node-" : "controller-") + (ordinal + 1);
+            List<String> roles =
+                    data && controller ? List.of("controller", "data") : List.of(data ? "data" : "controller");
+            String rack = "rack-" + (ordinal % options.rackCount() + 1);
+            nodes.add(new LocalNode(
+                    name, roles, rack, options.basePort() + index, transportPort, clusterDirectory.resolve(name)));
+            transportPort += controller ? 2 : 1;
+        }
+        return List.copyOf(nodes);
+    }
+
+    public boolean isController() {
+        return roles.contains("controller");
+    }
+
+    public boolean isDataNode() {
+        return roles.contains("data");
+    }
+
+    public String getHttpUrl() {
+        return "http://" + HOST + ":" + httpPort;
+    }
+
+    public Path getDataDirectory() {
+        return directory.resolve("data");
+    }
+
+    /** Returns the file to which every process of this node appends its standard output and error. */
+    public Path getLogFile() {
+        return directory.resolve("server.log");
+    }
+}

@@ -1,0 +1,72 @@
+package io.seqstore.cli.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Builds the command line that runs one node on the current JVM's runtime and class path. */
+final class ServerCommandLine {
+    private ServerCommandLine() {}
+
+    /** Returns the argument that distinguishes the node's process from a later process with the same pid. */
+    static String getMarkerArgument(LocalNode node) {
+        return "-Dseqstore.local.log=" + node.getLogFile();
+    }
+
+    static List<String> build(LocalNode node, List<LocalNode> nodes, ClusterOptions options) {
+        String home = Objects.requireNonNull(
+                System.getProperty("seqstore.home"), "system property seqstore.home must name the installation");
+        List<String> command = new ArrayList<>();
+        // A new session keeps signals for the terminal and the launcher's process group from reaching the node.
+        command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
+        List<String> cpuLists = options.cpuLists();
+        if (!cpuLists.isEmpty()) {
+            command.addAll(List.of("taskset", "--cpu-list", cpuLists.get(nodes.indexOf(node) % cpuLists.size())));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(getMarkerArgument(node));
+        command.add("@" + Path.of(home, "config", "jvm-server.options"));
+        command.add(options.heap() == null ? "-XX:MaxRAMPercentage=" + 50.0 / nodes.size() : "-Xmx" + options.heap());
+        options.jvmOptions().forEach(option -> command.add(substituteName(option, node)));
+        command.add("-Dseqstore.home=" + home);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.seqstore.cli.Main", "server"));
+        buildSettings(node, nodes, options)
+                .forEach((key, value) -> command.addAll(List.of("--setting", key + "=" + substituteName(value, node))));
+        return command;
+    }
+
+    private static Map<String, String> buildSettings(LocalNode node, List<LocalNode> nodes, ClusterOptions options) {
+        Map<String, String> settings = new LinkedHashMap<>();
+        settings.put("node.name", node.name());
+        settings.put("node.roles", String.join(",", node.roles()));
+        settings.put("node.rack", node.rack());
+        settings.put("node.host_id", node.name());
+        settings.put("path.data", node.getDataDirectory().toString());
+        settings.put("http.port", Integer.toString(node.httpPort()));
+        settings.put("transport.port", Integer.toString(node.transportPort()));
+        if (nodes.size() > 1) {
+            String host = options.settings().getOrDefault("network.publish_host", LocalNode.HOST);
+            settings.put(
+                    "cluster.controllers",
+                    nodes.stream()
+                            .filter(LocalNode::isController)
+                            .map(peer -> peer.name() + "@" + substituteName(host, peer) + ":" + peer.transportPort())
+                            .collect(Collectors.joining(",")));
+        }
+        if (options.cpuLists().isEmpty()) {
+            // Without a share, each of 100 processes would size its thread pools for the whole machine.
+            int processorCount = Runtime.getRuntime().availableProcessors();
+            settings.put("node.processors", Integer.toString(Math.ceilDiv(processorCount, options.nodeCount())));
+        }
+        settings.putAll(options.settings());
+        return settings;
+    }
+
+    private static String substituteName(String value, LocalNode node) {
+        return value.replace("{node}", node.name());
+    }
+}

@@ -1,0 +1,292 @@
+package io.seqstore.tests.harness;
+
+import static io.seqstore.tests.Polling.retryUntilSuccess;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.cli.cluster.ClusterOptions;
+import io.seqstore.cli.cluster.LocalCluster;
+import io.seqstore.cli.cluster.LocalNode;
+import io.seqstore.cli.cluster.PortReservation;
+import io.seqstore.tests.http.JsonClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.FileUtils;
+
+/**
+ * A temporary cluster of real processes named {@code node-1}, {@code node-2} and so on. Closing it, or the exit of
+ * this JVM, kills the processes, deletes their data and moves their logs to {@code tests/target/cluster-logs}.
+ */
+public final class TestCluster implements AutoCloseable {
+    private static final Duration STATUS_REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
+    private final PortReservation ports;
+    private final LocalCluster processes;
+    private final Set<String> pausedNodeNames = ConcurrentHashMap.newKeySet();
+    private boolean closed;
+
+    /** Options of a cluster; <code>{node}</code> in a setting value or JVM option stands for the node's name. */
+    public static final class Builder {
+        private final int nodeCount;
+        private final Map<String, String> settings = new LinkedHashMap<>(Map.of("node.processors", "2"));
+        // Short-lived processes never recover the cost of the optimizing compiler.
+        private final List<String> jvmOptions =
+                new ArrayList<>(List.of("-ea", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"));
+        private int rackCount;
+        private boolean dedicatedControllers;
+        private String heap = "384m";
+
+        private Builder(int nodeCount) {
+            this.nodeCount = nodeCount;
+            this.rackCount = nodeCount;
+        }
+
+        public Builder withRackCount(int count) {
+            rackCount = count;
+            return this;
+        }
+
+        /** Adds the processes {@code controller-1} to {@code controller-3}. */
+        public Builder withDedicatedControllers() {
+            dedicatedControllers = true;
+            return this;
+        }
+
+        public Builder withHeap(String size) {
+            heap = size;
+            return this;
+        }
+
+        public Builder withSetting(String key, String value) {
+            settings.put(key, value);
+            return this;
+        }
+
+        public Builder withJvmOption(String option) {
+            jvmOptions.add(option);
+            return this;
+        }
+
+        /** Reserves ports and a directory without starting any process. */
+        public TestCluster create() throws IOException {
+            return new TestCluster(this);
+        }
+
+        /** Starts every node and returns when all have joined. */
+        public TestCluster start() throws IOException, InterruptedException {
+            TestCluster cluster = create();
+            try {
+                cluster.startAllNodes();
+            } catch (IOException | InterruptedException | RuntimeException exception) {
+                cluster.close();
+                throw exception;
+            }
+            return cluster;
+        }
+    }
+
+    public static Builder builder(int nodeCount) {
+        return new Builder(nodeCount);
+    }
+
+    public static TestCluster start(int nodeCount) throws IOException, InterruptedException {
+        return builder(nodeCount).start();
+    }
+
+    private TestCluster(Builder builder) throws IOException {
+        ports = PortReservation.reserve(ClusterOptions.getPortCount(builder.nodeCount, builder.dedicatedControllers));
+        ClusterOptions options = new ClusterOptions(
+                builder.nodeCount,
+                builder.rackCount,
+                ports.getBasePort(),
+                builder.dedicatedControllers,
+                builder.heap,
+                builder.settings,
+                builder.jvmOptions,
+                List.of());
+        processes = LocalCluster.create(Files.createTempDirectory("seqstore-" + findTestName() + "-"), options);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    }
+
+    private static String findTestName() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.filter(frame -> frame.getClassName().endsWith("IT"))
+                        .reduce((inner, outer) -> outer))
+                .map(frame -> frame.getClassName().replaceAll(".*\\.", "") + "." + frame.getMethodName())
+                .orElse("test");
+    }
+
+    public Path getDirectory() {
+        return processes.getDirectory();
+    }
+
+    /** Returns the directory that keeps logs and other evidence after the cluster is closed. */
+    public Path getOutputDirectory() throws IOException {
+        Path parent = Path.of(System.getProperty("seqstore.home"), "tests", "target", "cluster-logs");
+        return Files.createDirectories(parent.resolve(getDirectory().getFileName()));
+    }
+
+    public List<LocalNode> getNodes() {
+        return processes.getNodes();
+    }
+
+    public LocalNode getNode(String name) {
+        return processes.getNode(name);
+    }
+
+    public List<String> getDataNodeNames() {
+        return getNodes().stream()
+                .filter(LocalNode::isDataNode)
+                .map(LocalNode::name)
+                .toList();
+    }
+
+    public boolean isRunning(String name) {
+        return processes.findProcess(getNode(name)).isPresent();
+    }
+
+    public JsonClient getClient(String name) {
+        return new JsonClient(getNode(name).getHttpUrl());
+    }
+
+    /** Returns a client of the first data node that is running and not paused. */
+    public JsonClient getClient() {
+        return getClient(getDataNodeNames().stream()
+                .filter(name -> isRunning(name) && !pausedNodeNames.contains(name))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("no data node is running")));
+    }
+
+    /** Returns the output of every process that the node has had. */
+    public String readLog(String name) throws IOException {
+        return Files.readString(getNode(name).getLogFile());
+    }
+
+    /** Starts the nodes that are not running and returns when all have joined. */
+    public void startAllNodes() throws IOException, InterruptedException {
+        processes.start();
+    }
+
+    /** Starts the nodes and returns when they listen for HTTP. */
+    public void startNodes(String... names) throws IOException, InterruptedException {
+        processes.startNodes(resolveNames(names));
+    }
+
+    /** Starts the nodes and returns at once. */
+    public void launchNodes(String... names) throws IOException {
+        processes.launchNodes(resolveNames(names));
+    }
+
+    /** Sends SIGTERM and waits for the processes to exit. */
+    public void stopNodes(String... names) throws IOException, InterruptedException {
+        List<LocalNode> killedNodes = processes.stopNodes(resolveNames(names));
+        if (!killedNodes.isEmpty()) {
+            throw new AssertionError(killedNodes.getFirst().name() + " did not exit after SIGTERM");
+        }
+    }
+
+    /** Sends SIGKILL and waits for the processes to exit. */
+    public void killNodes(String... names) throws IOException, InterruptedException {
+        processes.killNodes(resolveNames(names));
+        List.of(names).forEach(pausedNodeNames::remove);
+    }
+
+    public void pauseNode(String name) throws IOException, InterruptedException {
+        pausedNodeNames.add(name);
+        sendSignal(name, "STOP");
+    }
+
+    public void resumeNode(String name) throws IOException, InterruptedException {
+        sendSignal(name, "CONT");
+        pausedNodeNames.remove(name);
+    }
+
+    /** Deletes the data directory of a node that is not running. */
+    public void eraseDisk(String name) throws IOException {
+        if (isRunning(name)) {
+            throw new IllegalArgumentException(name + " must be stopped before its disk is erased");
+        }
+        FileUtils.deleteDirectory(getNode(name).getDataDirectory().toFile());
+    }
+
+    /** Waits until the running data nodes have joined and every copy is in sync. */
+    public void waitForGreen() {
+        retryUntilSuccess("cluster health is green", () -> {
+            long expectedNodeCount =
+                    getDataNodeNames().stream().filter(this::isRunning).count();
+            JsonNode health = getStatus("/_cluster/health");
+            if (!health.path("status").asText().equals("green")
+                    || health.path("number_of_data_nodes").asInt() != expectedNodeCount) {
+                throw new IllegalStateException("health is " + health);
+            }
+            return health;
+        });
+    }
+
+    /** Waits until the shard has a started primary on a running node, and returns that node's name. */
+    public String findPrimaryNode(String index, int shardNumber) {
+        return retryUntilSuccess(index + "[" + shardNumber + "] has a primary", () -> {
+            JsonNode copies = getStatus("/_cat/shards?format=json&h=index,shard,prirep,state,node");
+            return copies.valueStream()
+                    .filter(copy -> copy.path("index").asText().equals(index)
+                            && copy.path("shard").asInt() == shardNumber
+                            && copy.path("prirep").asText().equals("p")
+                            && copy.path("state").asText().equals("STARTED"))
+                    .map(copy -> copy.path("node").asText())
+                    .filter(this::isRunning)
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalStateException("the copies are " + copies));
+        });
+    }
+
+    private JsonNode getStatus(String path) {
+        return getClient().withTimeout(STATUS_REQUEST_TIMEOUT).get(path).requireSuccess();
+    }
+
+    private void sendSignal(String name, String signal) throws IOException, InterruptedException {
+        long pid = processes.findProcess(getNode(name)).orElseThrow().pid();
+        int exitCode = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
+                .start()
+                .waitFor();
+        if (exitCode != 0) {
+            throw new IOException("kill -" + signal + " " + pid + " returned exitCode=" + exitCode);
+        }
+    }
+
+    private List<LocalNode> resolveNames(String... names) {
+        return Arrays.stream(names).map(this::getNode).toList();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        // A JUnit timeout interrupts the test thread, which must still wait for the processes to exit.
+        boolean interrupted = Thread.interrupted();
+        try (ports) {
+            processes.killNodes(getNodes());
+            for (LocalNode node : getNodes()) {
+                if (Files.exists(node.getLogFile())) {
+                    Files.move(node.getLogFile(), getOutputDirectory().resolve(node.name() + ".log"));
+                }
+            }
+            FileUtils.deleteDirectory(getDirectory().toFile());
+        } catch (IOException | InterruptedException exception) {
+            throw new AssertionError("cannot clean up the cluster in " + getDirectory(), exception);
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

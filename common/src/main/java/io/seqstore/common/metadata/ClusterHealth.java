@@ -1,0 +1,89 @@
+package io.seqstore.common.metadata;
+
+import java.util.Collection;
+
+/**
+ * Copy counts of a set of shards, with Elasticsearch's meanings.
+ *
+ * @param activeShards started copies, at most the configured number per shard
+ * @param initializingShards missing copies that a live node is creating or catching up
+ * @param relocatingShards surplus copies that are being built or retired
+ * @param delayedUnassignedShards the part of {@code unassignedShards} that waits for an absent node
+ */
+public record ClusterHealth(
+        Status status,
+        int activePrimaryShards,
+        int activeShards,
+        int initializingShards,
+        int relocatingShards,
+        int unassignedShards,
+        int delayedUnassignedShards) {
+    private static final ClusterHealth NO_SHARDS = new ClusterHealth(Status.GREEN, 0, 0, 0, 0, 0, 0);
+
+    /** In order of severity. */
+    public enum Status {
+        /** Every copy is in sync. */
+        GREEN,
+        /** Every shard accepts writes. */
+        YELLOW,
+        /** A shard has no primary, or fewer than {@code index.min_in_sync_copies} started copies. */
+        RED
+    }
+
+    public static ClusterHealth ofCluster(ClusterMetadata metadata) {
+        return ofIndices(metadata, metadata.getIndices());
+    }
+
+    public static ClusterHealth ofIndices(ClusterMetadata metadata, Collection<IndexMetadata> indices) {
+        return indices.stream()
+                .flatMap(index -> metadata.getShards(index).stream())
+                .map(shard -> ofShard(metadata, shard))
+                .reduce(NO_SHARDS, ClusterHealth::addCounts);
+    }
+
+    public static ClusterHealth ofShard(ClusterMetadata metadata, ShardMetadata shard) {
+        IndexSettings settings = metadata.getIndex(shard.shardId().indexId()).settings();
+        int startedCount = 0;
+        int recoveringCount = 0;
+        int absentCount = 0;
+        for (AssignedCopy copy : shard.assignedCopies()) {
+            NodeMetadata node = metadata.findNode(copy.nodeName());
+            if (ClusterMetadata.isCopyStarted(shard, node)) {
+                startedCount++;
+            } else if (node != null && node.isLive()) {
+                recoveringCount++;
+            } else {
+                absentCount++;
+            }
+        }
+        boolean hasPrimary = metadata.hasStartedPrimary(shard);
+        int activeCount = Math.min(startedCount, settings.getCopyCount());
+        int initializingCount = Math.min(recoveringCount, settings.getCopyCount() - activeCount);
+        int unassignedCount = settings.getCopyCount() - activeCount - initializingCount;
+        Status status = activeCount == settings.getCopyCount() ? Status.GREEN : Status.YELLOW;
+        return new ClusterHealth(
+                hasPrimary && activeCount >= settings.getMinInSyncCopies() ? status : Status.RED,
+                hasPrimary ? 1 : 0,
+                activeCount,
+                initializingCount,
+                startedCount + recoveringCount - activeCount - initializingCount,
+                unassignedCount,
+                Math.min(unassignedCount, absentCount));
+    }
+
+    public double getActiveShardsPercent() {
+        int totalCount = activeShards + initializingShards + unassignedShards;
+        return totalCount == 0 ? 100 : 100.0 * activeShards / totalCount;
+    }
+
+    private ClusterHealth addCounts(ClusterHealth other) {
+        return new ClusterHealth(
+                status.compareTo(other.status) >= 0 ? status : other.status,
+                activePrimaryShards + other.activePrimaryShards,
+                activeShards + other.activeShards,
+                initializingShards + other.initializingShards,
+                relocatingShards + other.relocatingShards,
+                unassignedShards + other.unassignedShards,
+                delayedUnassignedShards + other.delayedUnassignedShards);
+    }
+}

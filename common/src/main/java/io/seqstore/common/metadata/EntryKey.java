@@ -1,0 +1,21 @@
+package io.seqstore.common.metadata;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+
+/** Identifies a {@link MetadataEntry}. The feature that owns a {@code kind} defines the JSON of its entries. */
+public record EntryKey(String kind, String name) implements Comparable<EntryKey> {
+    @Override
+    public int compareTo(EntryKey other) {
+        int order = kind.compareTo(other.kind);
+        return order != 0 ? order : name.compareTo(other.name);
+    }
+
+    public static EntryKey readFrom(WireReader reader) {
+        return new EntryKey(reader.readString(), reader.readString());
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeString(kind).writeString(name);
+    }
+}

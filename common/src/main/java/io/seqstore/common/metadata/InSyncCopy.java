@@ -1,0 +1,15 @@
+package io.seqstore.common.metadata;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+
+/** A member of an in-sync set, with the node incarnation under which it was admitted or promoted. */
+public record InSyncCopy(long copyId, String nodeName, long incarnation) {
+    public static InSyncCopy readFrom(WireReader reader) {
+        return new InSyncCopy(reader.readVarLong(), reader.readString().intern(), reader.readVarLong());
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeVarLong(copyId).writeString(nodeName).writeVarLong(incarnation);
+    }
+}

@@ -1,0 +1,54 @@
+package io.seqstore.common.metadata;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An index, without the state of its shards.
+ *
+ * @param indexId never reused, so an index that is deleted and created again has other shard ids
+ * @param mappings the mapping JSON of every mapping version; the list index is the version, starting at 0
+ */
+public record IndexMetadata(
+        long indexId, String name, long creationTimeMillis, IndexSettings settings, List<String> mappings) {
+    public IndexMetadata {
+        mappings = List.copyOf(mappings);
+    }
+
+    public int getShardCount() {
+        return settings.getShardCount();
+    }
+
+    public List<ShardId> getShardIds() {
+        return IntStream.range(0, getShardCount())
+                .mapToObj(shardNumber -> new ShardId(indexId, shardNumber))
+                .toList();
+    }
+
+    public int getMappingVersion() {
+        return mappings.size() - 1;
+    }
+
+    public String getMappingJson() {
+        return mappings.getLast();
+    }
+
+    /** Mappings are interned because the indices of one template have equal ones. */
+    public static IndexMetadata readFrom(WireReader reader) {
+        return new IndexMetadata(
+                reader.readVarLong(),
+                reader.readString(),
+                reader.readVarLong(),
+                IndexSettings.readFrom(reader),
+                reader.readList(input -> input.readString().intern()));
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeVarLong(indexId).writeString(name).writeVarLong(creationTimeMillis);
+        settings.writeTo(writer);
+        writer.writeCollection(mappings, (mapping, output) -> output.writeString(mapping));
+    }
+}

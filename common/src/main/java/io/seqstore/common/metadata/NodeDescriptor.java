@@ -1,0 +1,37 @@
+package io.seqstore.common.metadata;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+
+/**
+ * The configuration of a node process.
+ *
+ * @param hostId the failure domain inside a rack
+ */
+public record NodeDescriptor(
+        String name,
+        String rack,
+        String hostId,
+        Endpoint transportEndpoint,
+        Endpoint httpEndpoint,
+        boolean hasControllerRole,
+        boolean hasDataRole) {
+    public static NodeDescriptor readFrom(WireReader reader) {
+        return new NodeDescriptor(
+                reader.readString().intern(),
+                reader.readString().intern(),
+                reader.readString(),
+                Endpoint.readFrom(reader),
+                Endpoint.readFrom(reader),
+                reader.readBoolean(),
+                reader.readBoolean());
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeString(name).writeString(rack).writeString(hostId);
+        transportEndpoint.writeTo(writer);
+        httpEndpoint.writeTo(writer);
+        writer.writeBoolean(hasControllerRole).writeBoolean(hasDataRole);
+    }
+}

@@ -1,0 +1,140 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.settings.Quantities;
+import io.seqstore.search.query.JsonFields;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+
+/** Divides time into the buckets of a date histogram. Buckets start at multiples of the interval in local time. */
+final class DateRounding {
+    private static final long DAY_MILLIS = 86_400_000;
+    private static final long WEEK_MILLIS = 7 * DAY_MILLIS;
+    /** The epoch is a Thursday, and weeks start on Monday. */
+    private static final long WEEK_SHIFT_MILLIS = 3 * DAY_MILLIS;
+
+    private final long intervalMillis;
+    private final int intervalMonths;
+    private final boolean calendar;
+    private final ZoneRules rules;
+    private final long offsetMillis;
+
+    private DateRounding(long intervalMillis, int intervalMonths, boolean calendar, ZoneId zone, long offsetMillis) {
+        this.intervalMillis = intervalMillis;
+        this.intervalMonths = intervalMonths;
+        this.calendar = calendar;
+        this.rules = zone.getRules();
+        this.offsetMillis = offsetMillis;
+    }
+
+    static DateRounding parse(JsonFields fields) {
+        ZoneId zone = fields.getTimeZone();
+        long offsetMillis = fields.getParsed("offset", 0L, DateRounding::parseOffsetMillis);
+        if (fields.getNode("interval") != null) {
+            throw JsonFields.createError(
+                    "[date_histogram] does not support [interval]; use [fixed_interval] or [calendar_interval]");
+        }
+        String unit = fields.getString("calendar_interval");
+        if ((unit == null) == (fields.getNode("fixed_interval") == null)) {
+            throw StoreException.ofIllegalArgument(
+                    "[date_histogram] requires exactly one of [fixed_interval] and [calendar_interval]");
+        }
+        if (unit == null) {
+            long millis = fields.getParsed(
+                    "fixed_interval", 0L, text -> Quantities.parseDuration(text).toMillis());
+            if (millis < 1 || fields.requireString("fixed_interval").endsWith("M")) {
+                throw StoreException.ofIllegalArgument("[fixed_interval] must be a duration of at least 1ms, but is ["
+                        + fields.getString("fixed_interval") + "]");
+            }
+            return new DateRounding(millis, 0, false, zone, offsetMillis);
+        }
+        int months = switch (unit) {
+            case "month", "1M" -> 1;
+            case "quarter", "1q" -> 3;
+            case "year", "1y" -> 12;
+            default -> 0;
+        };
+        long millis = switch (unit) {
+            case "second", "1s" -> 1000;
+            case "minute", "1m" -> 60_000;
+            case "hour", "1h" -> 3_600_000;
+            case "day", "1d" -> DAY_MILLIS;
+            case "week", "1w" -> WEEK_MILLIS;
+            default -> months * 31L * DAY_MILLIS;
+        };
+        if (millis == 0) {
+            throw StoreException.ofIllegalArgument("[calendar_interval] does not support [" + unit + "]");
+        }
+        return new DateRounding(millis, months, true, zone, offsetMillis);
+    }
+
+    private static long parseOffsetMillis(String text) {
+        if (text.matches("[-+]?\\d+")) {
+            return Long.parseLong(text);
+        }
+        long millis = Quantities.parseDuration(text.replaceFirst("^[-+]", "")).toMillis();
+        return text.startsWith("-") ? -millis : millis;
+    }
+
+    long getOffsetMillis() {
+        return offsetMillis;
+    }
+
+    /** Returns the start of the bucket that contains {@code epochMillis}. */
+    long getBucketStart(long epochMillis) {
+        return roundInstant(epochMillis - offsetMillis) + offsetMillis;
+    }
+
+    /** Returns an instant after {@code epochMillis} before which {@link #getBucketStart} does not change. */
+    long getNextBoundary(long epochMillis) {
+        long instant = epochMillis - offsetMillis;
+        long zoneOffset = getZoneOffsetMillis(instant);
+        long boundary = roundLocal(roundLocal(instant + zoneOffset) + intervalMillis) - zoneOffset;
+        ZoneOffsetTransition transition = rules.nextTransition(Instant.ofEpochMilli(instant));
+        return (transition == null ? boundary : Math.min(boundary, transition.toEpochSecond() * 1000)) + offsetMillis;
+    }
+
+    long getNextBucketStart(long bucketStart) {
+        long boundary = getNextBoundary(bucketStart);
+        while (getBucketStart(boundary) <= bucketStart) {
+            boundary = getNextBoundary(boundary);
+        }
+        return getBucketStart(boundary);
+    }
+
+    private long roundInstant(long instant) {
+        long zoneOffset = getZoneOffsetMillis(instant);
+        long start = roundLocal(instant + zoneOffset) - zoneOffset;
+        ZoneOffsetTransition transition = rules.previousTransition(Instant.ofEpochMilli(instant + 1));
+        if (transition == null) {
+            return start;
+        }
+        long transitionMillis = transition.toEpochSecond() * 1000;
+        long localStart = start + zoneOffset;
+        long earlierStart = localStart - transition.getOffsetBefore().getTotalSeconds() * 1000L;
+        // A repeated midnight starts one day, whereas a repeated hour is two buckets.
+        boolean prefersEarlier = calendar && intervalMillis >= DAY_MILLIS;
+        if (start >= transitionMillis && !(prefersEarlier && earlierStart < transitionMillis)) {
+            return start;
+        }
+        // A local start that the transition skipped moves to the transition.
+        return earlierStart >= transitionMillis ? transitionMillis : roundInstant(earlierStart);
+    }
+
+    private long getZoneOffsetMillis(long instant) {
+        return rules.getOffset(Instant.ofEpochMilli(instant)).getTotalSeconds() * 1000L;
+    }
+
+    private long roundLocal(long localMillis) {
+        if (intervalMonths == 0) {
+            long shift = calendar && intervalMillis == WEEK_MILLIS ? WEEK_SHIFT_MILLIS : 0;
+            return localMillis - Math.floorMod(localMillis + shift, intervalMillis);
+        }
+        LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(localMillis, DAY_MILLIS));
+        int month = (date.getMonthValue() - 1) / intervalMonths * intervalMonths + 1;
+        return LocalDate.of(date.getYear(), month, 1).toEpochDay() * DAY_MILLIS;
+    }
+}

@@ -1,0 +1,86 @@
+package io.seqstore.search.query;
+
+import io.seqstore.common.StoreException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The deadline, cancellation flag and heap reservation of one search on one node. Thread-safe. */
+public final class SearchTask implements AutoCloseable {
+    public static final String TIMEOUT_ERROR_TYPE = "search_timeout_exception";
+
+    /** The heap that all searches of a node may reserve together. */
+    public static final class Budget {
+        private final long limitBytes;
+        private final AtomicLong reservedBytes = new AtomicLong();
+
+        public Budget(long limitBytes) {
+            this.limitBytes = limitBytes;
+        }
+
+        public long getReservedBytes() {
+            return reservedBytes.get();
+        }
+    }
+
+    private final Budget budget;
+    private final Duration timeout;
+    private final long deadlineNanos;
+    private volatile boolean cancelled;
+    private boolean closed;
+    private long reservedBytes;
+
+    public SearchTask(Budget budget, Duration timeout) {
+        this.budget = budget;
+        this.timeout = timeout;
+        this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+    }
+
+    public void cancel() {
+        cancelled = true;
+    }
+
+    public Duration getRemainingTime() {
+        return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+    }
+
+    /** Throws if the search was cancelled or is past its deadline. Long loops call this every few thousand documents. */
+    public void checkActive() {
+        if (cancelled) {
+            throw new StoreException(400, "task_cancelled_exception", "the search was cancelled");
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+            throw new StoreException(
+                    504, TIMEOUT_ERROR_TYPE, "the search exceeded its timeout of [" + timeout.toMillis() + "ms]");
+        }
+    }
+
+    /** Call before allocating. Throws status 429 if the node's budget has no room. */
+    public synchronized void reserveBytes(long byteCount) {
+        if (closed) {
+            checkActive();
+        }
+        long totalBytes = budget.reservedBytes.addAndGet(byteCount);
+        if (totalBytes > budget.limitBytes) {
+            budget.reservedBytes.addAndGet(-byteCount);
+            throw StoreException.ofOverload(
+                    "searches would use [" + totalBytes + "] bytes, [" + (reservedBytes + byteCount)
+                            + "] of them for this request, which exceeds [search.memory_limit] of [" + budget.limitBytes
+                            + "] bytes");
+        }
+        reservedBytes += byteCount;
+    }
+
+    public synchronized void releaseBytes(long byteCount) {
+        long releasedBytes = Math.min(byteCount, reservedBytes);
+        reservedBytes -= releasedBytes;
+        budget.reservedBytes.addAndGet(-releasedBytes);
+    }
+
+    /** Cancels remaining work and releases all reservations. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        cancel();
+        releaseBytes(reservedBytes);
+    }
+}

@@ -1,0 +1,49 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.batch.Batch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stable history of one shard copy: its operations at or below {@link #getStableCheckpoint}. Thread-safe. Reads may
+ * block on the disk. A read that finds corruption fails the copy and throws {@code CorruptDataException}; a read of a
+ * closed or failed copy throws a {@code StoreException} with status 503.
+ */
+public interface History {
+    /** Returns the highest sequence number that is stable and readable, or -1. */
+    long getStableCheckpoint();
+
+    /** Returns the highest sequence number whose operation compaction dropped, or -1. */
+    long getUnreplayableSeqNo();
+
+    /**
+     * Returns the limit of the last compaction, or -1. Up to it, exactly the versions that were live at that sequence
+     * number remain; above it, every operation remains.
+     */
+    long getCompactedSeqNo();
+
+    /** Returns the number of documents that are live at the stable checkpoint. */
+    long getLiveDocumentCount();
+
+    /**
+     * Returns the batches that overlap the inclusive range, in order, stopping once they total {@code maxBytes}. The
+     * first and last may extend beyond the range. The list is empty only if no stable batch overlaps the range.
+     */
+    List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes);
+
+    /** Returns the operation with {@code seqNo}, or null if the slot is void, compacted or not yet stable. */
+    @Nullable
+    StoredOperation readOperation(long seqNo);
+
+    /** As {@link #readOperation} for each element. In ascending order, each block is decompressed once. */
+    List<@Nullable StoredOperation> readOperations(long[] seqNos);
+
+    /** Returns the sequence number of the newest stable operation on {@code id}, which may be a delete, or -1. */
+    long findLatestSeqNo(String id);
+
+    /**
+     * Limits later compactions to {@code seqNo}: every operation above it, and every version that is live at it, stays
+     * readable. That holds from the start if {@link #getCompactedSeqNo}, read after this call, is at most {@code seqNo}.
+     */
+    HistoryLease acquireLease(long seqNo);
+}

@@ -1,0 +1,46 @@
+package io.seqstore.storage.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Excludes other processes from a data directory. The operating system releases it when the process ends. */
+public final class DirectoryLock implements Closeable {
+    /** Closing any descriptor of a file releases the process's lock, so a second attempt must not open the file. */
+    private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+    private final Path path;
+    private final FileChannel channel;
+
+    private DirectoryLock(Path path, FileChannel channel) {
+        this.path = path;
+        this.channel = channel;
+    }
+
+    /** Creates {@code directory} if absent and locks it, or throws if it is in use. */
+    public static DirectoryLock acquire(Path directory) throws IOException {
+        new LocalDisk().createDirectories(directory);
+        Path path = directory.toRealPath().resolve("node.lock");
+        synchronized (DirectoryLock.class) {
+            if (!LOCKED_PATHS.contains(path)) {
+                FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                if (channel.tryLock() != null) {
+                    LOCKED_PATHS.add(path);
+                    return new DirectoryLock(path, channel);
+                }
+                channel.close();
+            }
+        }
+        throw new IOException("path.data=" + directory + " is in use by another node");
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+        LOCKED_PATHS.remove(path);
+    }
+}

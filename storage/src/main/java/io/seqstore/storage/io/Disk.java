@@ -1,0 +1,61 @@
+package io.seqstore.storage.io;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A thread-safe file system. Creating, renaming or deleting an entry is durable after {@link #syncDirectory}. */
+public interface Disk {
+    /** Opens {@code path} for reading and writing, creating it if absent. */
+    DiskFile openForWrite(Path path) throws IOException;
+
+    DiskFile openForRead(Path path) throws IOException;
+
+    /** Maps a file that no longer changes. */
+    MappedFile mapFile(Path path) throws IOException;
+
+    boolean exists(Path path);
+
+    /** Returns the sorted names of the entries in {@code directory}. */
+    List<String> listNames(Path directory) throws IOException;
+
+    /** Creates one directory, whose parent exists. */
+    void createDirectory(Path directory) throws IOException;
+
+    /** Atomically renames {@code source} within its directory, replacing a file at {@code target}. */
+    void rename(Path source, Path target) throws IOException;
+
+    /** Deletes a file, or a directory with its contents, if it exists. */
+    void deleteRecursively(Path path) throws IOException;
+
+    void syncDirectory(Path directory) throws IOException;
+
+    /** Durably creates {@code directory} and its missing parents. */
+    default void createDirectories(Path directory) throws IOException {
+        if (!exists(directory)) {
+            Path parent = getParent(directory);
+            createDirectories(parent);
+            createDirectory(directory);
+            syncDirectory(parent);
+        }
+    }
+
+    /** Durably replaces {@code path}. After a crash it has either the old or the new content. */
+    default void writeAtomically(Path path, byte[] content) throws IOException {
+        Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
+        deleteRecursively(temporaryPath);
+        try (DiskFile file = openForWrite(temporaryPath)) {
+            file.write(0, ByteBuffer.wrap(content));
+            file.sync();
+        }
+        rename(temporaryPath, path);
+        syncDirectory(getParent(path));
+    }
+
+    private static Path getParent(Path path) {
+        return requireNonNull(path.toAbsolutePath().getParent());
+    }
+}

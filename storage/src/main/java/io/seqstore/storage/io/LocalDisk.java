@@ -1,0 +1,130 @@
+package io.seqstore.storage.io;
+
+import io.seqstore.common.FaultPoints;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The operating system's file system. */
+public final class LocalDisk implements Disk {
+    /** The JDK copies heap buffers through a cached direct buffer per thread; this bounds its size. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    @Override
+    public DiskFile openForWrite(Path path) throws IOException {
+        return new ChannelFile(
+                path,
+                FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+    }
+
+    @Override
+    public DiskFile openForRead(Path path) throws IOException {
+        return new ChannelFile(path, FileChannel.open(path));
+    }
+
+    @Override
+    public MappedFile mapFile(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            Arena arena = Arena.ofShared();
+            return new MappedFile(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena::close);
+        }
+    }
+
+    @Override
+    public boolean exists(Path path) {
+        return Files.exists(path);
+    }
+
+    @Override
+    public List<String> listNames(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public void createDirectory(Path directory) throws IOException {
+        Files.createDirectories(directory);
+    }
+
+    @Override
+    public void rename(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void deleteRecursively(Path path) throws IOException {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            for (String name : listNames(path)) {
+                deleteRecursively(path.resolve(name));
+            }
+        }
+        Files.deleteIfExists(path);
+    }
+
+    @Override
+    public void syncDirectory(Path directory) throws IOException {
+        FaultPoints.hitIo("disk.fsync", directory);
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    private record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+        @Override
+        public void write(long offset, ByteBuffer source) throws IOException {
+            FaultPoints.hitIo("disk.write", path);
+            for (long position = offset; source.hasRemaining(); ) {
+                int byteCount = channel.write(sliceTransfer(source), position);
+                source.position(source.position() + byteCount);
+                position += byteCount;
+            }
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer target) throws IOException {
+            for (long position = offset; target.hasRemaining(); ) {
+                int byteCount = channel.read(sliceTransfer(target), position);
+                if (byteCount < 0) {
+                    throw new EOFException(path + " ends before offset=" + (position + target.remaining()));
+                }
+                target.position(target.position() + byteCount);
+                position += byteCount;
+            }
+        }
+
+        private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+        }
+
+        @Override
+        public long getSize() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            FaultPoints.hitIo("disk.fsync", path);
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.seqstore.storage.wal;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.io.FileFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * The set of log files. A file is named by the position of its first byte. Obsolete files are recycled, because an
+ * fsync of overwritten blocks needs no file system journal commit. Thread-safe; no lock is held during I/O, so that
+ * trimming never delays a commit.
+ */
+final class WalDirectory {
+    private static final String CONTROL_FILE_NAME = "control";
+    private static final int MAX_SPARE_FILE_COUNT = 8;
+
+    private final Disk disk;
+    private final Path directory;
+    private final WalFormat format;
+    private final ConcurrentSkipListSet<Long> liveFiles = new ConcurrentSkipListSet<>();
+    private final Queue<Long> spareFiles = new ArrayBlockingQueue<>(MAX_SPARE_FILE_COUNT);
+    private volatile long firstPosition;
+
+    WalDirectory(Disk disk, Path directory, int newSalt) throws IOException {
+        this.disk = disk;
+        this.directory = directory;
+        disk.createDirectories(directory);
+        List<Long> files = WalFormat.listFiles(disk, directory);
+        Path controlPath = directory.resolve(CONTROL_FILE_NAME);
+        if (files.isEmpty() && !disk.exists(controlPath)) {
+            format = new WalFormat(newSalt);
+            writeControlFile(0);
+        } else {
+            disk.syncDirectory(directory);
+            WireReader reader = FileFormat.WAL_CONTROL.readFile(disk, controlPath);
+            format = new WalFormat(reader.readInt());
+            firstPosition = reader.readLong();
+        }
+        liveFiles.addAll(files);
+        retireFiles();
+    }
+
+    WalFormat getFormat() {
+        return format;
+    }
+
+    long getFirstPosition() {
+        return firstPosition;
+    }
+
+    /** Replays all files and returns the end position of the log. */
+    long replayFiles(WalVisitor visitor) throws IOException {
+        long position = firstPosition;
+        for (long startPosition : liveFiles) {
+            if (startPosition != position) {
+                visitor.onCorruption(null, startPosition, getPath(position) + " is missing");
+            }
+            try (DiskFile file = disk.openForWrite(getPath(startPosition))) {
+                position = new WalRecovery(format, visitor, file, getPath(startPosition), startPosition)
+                        .replayFile(Objects.requireNonNullElse(liveFiles.higher(startPosition), -1L));
+            }
+        }
+        return position;
+    }
+
+    /** Durably adds the file that starts at {@code startPosition}. Everything before that position must be synced. */
+    DiskFile createFile(long startPosition) throws IOException {
+        Path path = getPath(startPosition);
+        if (disk.exists(path)) {
+            // It holds at most a torn frame, whose records would be valid at the positions about to be written.
+            disk.deleteRecursively(path);
+        }
+        Long spare = spareFiles.poll();
+        if (spare != null) {
+            disk.rename(getPath(spare), path);
+        }
+        DiskFile file = disk.openForWrite(path);
+        FaultPoints.hit("wal.file_created");
+        disk.syncDirectory(directory);
+        liveFiles.add(startPosition);
+        return file;
+    }
+
+    /** Retires the files that end at or before {@code position}. One thread at a time calls it. */
+    void trimFiles(long position) throws IOException {
+        Long newFirstPosition = liveFiles.floor(position);
+        if (newFirstPosition != null && newFirstPosition > firstPosition) {
+            writeControlFile(newFirstPosition);
+            firstPosition = newFirstPosition;
+            FaultPoints.hit("wal.trim_committed");
+            retireFiles();
+        }
+    }
+
+    /** Frees the disk space of the files that await recycling. */
+    void deleteSpareFiles() throws IOException {
+        for (Long spare = spareFiles.poll(); spare != null; spare = spareFiles.poll()) {
+            disk.deleteRecursively(getPath(spare));
+        }
+    }
+
+    private void retireFiles() throws IOException {
+        for (Long startPosition : liveFiles.headSet(firstPosition)) {
+            liveFiles.remove(startPosition);
+            if (!spareFiles.offer(startPosition)) {
+                disk.deleteRecursively(getPath(startPosition));
+            }
+        }
+    }
+
+    private void writeControlFile(long position) throws IOException {
+        FileFormat.WAL_CONTROL.writeFile(
+                disk,
+                directory.resolve(CONTROL_FILE_NAME),
+                writer -> writer.writeInt(format.salt()).writeLong(position));
+    }
+
+    private Path getPath(long startPosition) {
+        return directory.resolve(WalFormat.formatFileName(startPosition));
+    }
+}

@@ -62,6 +62,21 @@ public final class BatchBuilder {
                 (column, writer) -> PackedColumn.writeLinear(writer, column.generatedBase, column.generatedSlope));
     }
 
+    /** Returns the part of {@code batch} within an inclusive range that overlaps it. A proper part is compressed again. */
+    public static Batch sliceBatch(Batch batch, long fromSeqNo, long toSeqNo) {
+        if (fromSeqNo <= batch.getFirstSeqNo() && toSeqNo >= batch.getLastSeqNo()) {
+            return batch;
+        }
+        BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
+        SourceReader reader = new SourceReader();
+        for (int index = batch.findCeilingIndex(fromSeqNo);
+                index < batch.getOperationCount() && batch.getSeqNo(index) <= toSeqNo;
+                index++) {
+            builder.copyOperation(batch, index, reader);
+        }
+        return builder.build(Math.max(fromSeqNo, batch.getFirstSeqNo()), Math.min(toSeqNo, batch.getLastSeqNo()));
+    }
+
     /** See {@link SourceBlocks.Builder#addBlocks}. */
     public int addBlocks(SourceBlocks blocks) {
         return sources.addBlocks(blocks);

@@ -1,0 +1,227 @@
+package io.seqstore.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.SimpleChannelPool;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking, thread-safe HTTP client for one node. It never resends a request. */
+public final class RestClient implements AutoCloseable {
+    public static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private static final long RESPONSE_TIMEOUT_SECONDS = 600;
+    private static final AttributeKey<CompletableFuture<ClientResponse>> RESPONSE = AttributeKey.valueOf("response");
+    private static final EventLoopGroup EVENT_LOOPS = new MultiThreadIoEventLoopGroup(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
+            new DefaultThreadFactory("client-io", true),
+            NioIoHandler.newFactory());
+
+    private final URI url;
+    private final String pathPrefix;
+    private final @Nullable String authorization;
+    private final SimpleChannelPool channels;
+
+    public RestClient(URI url, ClientCredentials credentials) throws IOException {
+        boolean secure = "https".equals(url.getScheme());
+        if (url.getHost() == null || !(secure || "http".equals(url.getScheme()))) {
+            throw new IllegalArgumentException("expected a URL such as http://127.0.0.1:9200, found [" + url + "]");
+        }
+        this.url = url;
+        pathPrefix = url.getRawPath().replaceAll("/+$", "");
+        authorization = credentials.authorization();
+        int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
+        Path caCertificate = credentials.caCertificate();
+        SslContext sslContext = secure
+                ? SslContextBuilder.forClient()
+                        .trustManager(caCertificate == null ? null : caCertificate.toFile())
+                        .build()
+                : null;
+        Bootstrap bootstrap = new Bootstrap()
+                .group(EVENT_LOOPS)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5_000)
+                .remoteAddress(url.getHost(), port);
+        channels = new SimpleChannelPool(bootstrap, new AbstractChannelPoolHandler() {
+            @Override
+            public void channelCreated(Channel channel) {
+                if (sslContext != null) {
+                    channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), url.getHost(), port));
+                }
+                channel.pipeline()
+                        .addLast(
+                                new HttpClientCodec(4096, 65_536, 1 << 20),
+                                new HttpObjectAggregator(1 << 30),
+                                new ResponseHandler());
+            }
+        });
+    }
+
+    /** Encodes {@code text} as one path segment or query value. */
+    public static String encodeComponent(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("%2C", ",");
+    }
+
+    public URI getUrl() {
+        return url;
+    }
+
+    public JsonNode getJson(String path) throws IOException {
+        return requestJson("GET", path, "");
+    }
+
+    /** Sends {@code body.toString()} and returns the parsed response, or throws if the status is not 2xx. */
+    public JsonNode requestJson(String method, String path, Object body) throws IOException {
+        ClientResponse response = sendRequest(method, path, body);
+        if (!response.isSuccessful()) {
+            throw new IOException(method + " " + path + " failed with " + response.describeError());
+        }
+        return response.parseJson();
+    }
+
+    public ClientResponse sendRequest(String method, String path, Object body) throws IOException {
+        return sendRequest(
+                method,
+                path,
+                Unpooled.wrappedBuffer(body.toString().getBytes(UTF_8)),
+                false,
+                Duration.ofSeconds(RESPONSE_TIMEOUT_SECONDS));
+    }
+
+    /**
+     * Sends the readable bytes of {@code body}, which stays owned by the caller.
+     *
+     * @throws ConnectException if the request was not sent; after any other exception its outcome is unknown
+     */
+    public ClientResponse sendRequest(String method, String path, ByteBuf body, boolean gzipped, Duration timeout)
+            throws IOException {
+        FullHttpRequest request = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), pathPrefix + path, body.duplicate());
+        request.headers()
+                .set(HttpHeaderNames.HOST, url.getRawAuthority())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+        if (body.isReadable()) {
+            request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+        }
+        if (gzipped) {
+            request.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+        }
+        if (authorization != null) {
+            request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
+        }
+        CompletableFuture<ClientResponse> response = new CompletableFuture<>();
+        var acquired = channels.acquire();
+        acquired.addListener(ignored -> {
+            if (!acquired.isSuccess()) {
+                response.completeExceptionally(new ConnectException(
+                        "cannot connect to " + url + ": " + acquired.cause().getMessage()));
+                return;
+            }
+            Channel channel = acquired.getNow();
+            channel.attr(RESPONSE).set(response);
+            response.whenComplete((result, failure) -> {
+                if (failure != null) {
+                    channel.close();
+                }
+                channels.release(channel);
+            });
+            channel.writeAndFlush(request.retain(), channel.voidPromise());
+        });
+        return awaitResponse(response, timeout);
+    }
+
+    @Override
+    public void close() {
+        channels.close();
+    }
+
+    private ClientResponse awaitResponse(CompletableFuture<ClientResponse> response, Duration timeout)
+            throws IOException {
+        try {
+            return response.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof ConnectException notSent
+                    ? notSent
+                    : new IOException("request to " + url + " failed: " + e.getCause(), e);
+        } catch (TimeoutException e) {
+            response.cancel(false);
+            throw new IOException("no response from " + url + " within " + timeout.toSeconds() + " s", e);
+        } catch (InterruptedException e) {
+            response.cancel(false);
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while waiting for " + url, e);
+        }
+    }
+
+    private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
+            if (message.decoderResult().isFailure()) {
+                exceptionCaught(context, message.decoderResult().cause());
+                return;
+            }
+            CompletableFuture<ClientResponse> response =
+                    context.channel().attr(RESPONSE).getAndSet(null);
+            if (!HttpUtil.isKeepAlive(message)) {
+                context.close();
+            }
+            if (response != null) {
+                response.complete(new ClientResponse(message.status().code(), ByteBufUtil.getBytes(message.content())));
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            exceptionCaught(context, new EOFException("connection closed"));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            CompletableFuture<ClientResponse> response =
+                    context.channel().attr(RESPONSE).getAndSet(null);
+            context.close();
+            if (response != null) {
+                response.completeExceptionally(cause);
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.seqstore.client.bench;
+
+import io.seqstore.client.generator.DocumentShape;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The parameters of a benchmark run, which are also the options of {@code seqstore bench}. */
+public final class BenchOptions {
+    /** What the writers send. */
+    public enum WorkloadType {
+        INGEST,
+        OVERWRITE,
+        PUT,
+        GET
+    }
+
+    /** How the index is mapped. */
+    public enum MappingType {
+        EXPLICIT,
+        DYNAMIC,
+        DISABLED
+    }
+
+    @Option(
+            names = "--workload",
+            description =
+                    "ingest (bulks of new documents), overwrite (bulks of Zipf overwrites with 10%% deletes), put (single documents) or get (by id, Zipf).")
+    public WorkloadType workload = WorkloadType.INGEST;
+
+    @Option(
+            names = "--shape",
+            description =
+                    "Documents: reference (500 bytes), small (150 bytes), large (10 KB), wide, nested or unicode.")
+    public DocumentShape shape = DocumentShape.REFERENCE;
+
+    @Option(names = "--mapping", description = "explicit, dynamic, or disabled (nothing is indexed).")
+    public MappingType mapping = MappingType.EXPLICIT;
+
+    @Option(
+            names = "--index",
+            description = "Prefix of the indices to create, as PREFIX-0, PREFIX-1 and so on. They must not exist.")
+    public String indexPrefix = "bench-" + Long.toString(System.currentTimeMillis(), 36);
+
+    @Option(names = "--indices", description = "Number of indices; bulks choose among them with Zipf skew.")
+    public int indexCount = 1;
+
+    @Option(names = "--shards", description = "Primary shards per index.")
+    public int shardCount = 12;
+
+    @Option(names = "--replicas", description = "Replicas per shard.")
+    public int replicaCount = 2;
+
+    @Option(names = "--index-setting", paramLabel = "KEY=VALUE", description = "An additional index setting.")
+    public Map<String, String> indexSettings = new LinkedHashMap<>();
+
+    @Option(names = "--bulk-size", description = "Documents per bulk.")
+    public int bulkSize = 1000;
+
+    @Option(names = "--writers", description = "Concurrent connections.")
+    public int writerCount = 16;
+
+    @Option(
+            names = "--rate",
+            description = "Documents per second, with latency counted from the intended send time. 0 runs closed-loop.")
+    public double documentsPerSecond;
+
+    @Option(names = "--warmup", description = "Seconds before the measurement.")
+    public double warmupSeconds = 10;
+
+    @Option(names = "--duration", description = "Seconds of measurement.")
+    public double durationSeconds = 60;
+
+    @Option(names = "--client-ids", description = "Send a random id with each new document.")
+    public boolean clientIds;
+
+    @Option(names = "--keys", description = "Distinct ids of the overwrite and get workloads.")
+    public int keyCount = 1_000_000;
+
+    @Option(names = "--gzip", description = "Compress bulk bodies.")
+    public boolean gzip;
+
+    @Option(names = "--routing-per-bulk", description = "Send each ingest bulk with one random routing value.")
+    public boolean routingPerBulk;
+
+    @Option(names = "--filter-response", description = "Request only the status and error of each ingest item.")
+    public boolean filterResponse;
+
+    @Option(names = "--searches-per-second", description = "Searches during the run, cycling through six kinds.")
+    public double searchesPerSecond = 1;
+
+    @Option(
+            names = "--allow-stale-searches",
+            description = "Count a search that misses a write older than the refresh interval, but do not fail.")
+    public boolean allowStaleSearches;
+
+    @Option(
+            names = "--request-timeout",
+            description = "Seconds after which a write counts as failed with an unknown outcome.")
+    public int requestTimeoutSeconds = 60;
+
+    @Option(names = "--seed", description = "Seed of the generated data. The default differs in each run.")
+    public long seed = new SplittableRandom().nextLong(1L << 48);
+
+    @Option(
+            names = "--timeline",
+            paramLabel = "FILE",
+            description = "Write throughput and latency for each second as CSV.")
+    public @Nullable Path timelineFile;
+
+    @Option(names = "--keep-indices", description = "Do not delete the indices at the end.")
+    public boolean keepIndices;
+
+    @Option(
+            names = "--shared-cluster",
+            description = "Other clients write too: do not wait for idle nodes, and report no CPU or disk figures.")
+    public boolean sharedCluster;
+
+    String getIndexName(int indexNumber) {
+        return indexPrefix + "-" + indexNumber;
+    }
+
+    void validate() {
+        Map.of(
+                        "--indices",
+                        indexCount,
+                        "--shards",
+                        shardCount,
+                        "--bulk-size",
+                        bulkSize,
+                        "--writers",
+                        writerCount,
+                        "--keys",
+                        keyCount,
+                        "--duration",
+                        durationSeconds)
+                .forEach((option, value) -> {
+                    if (value.doubleValue() <= 0) {
+                        throw new IllegalArgumentException(option + " must be positive, found " + value);
+                    }
+                });
+    }
+}

@@ -1,0 +1,120 @@
+package io.seqstore.client.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** One period of load: the warm-up or the measurement. Latencies are in microseconds. */
+final class LoadPhase {
+    private final RunContext context;
+    private final Workload workload;
+    private final SearchLoad searches;
+    private final Recorder recorder = new Recorder(3);
+    private final Histogram latency = new Histogram(3);
+    private final LongAdder documentCount = new LongAdder();
+    private final AtomicLong nextRequestNumber = new AtomicLong();
+    private long sampledDocumentCount;
+    private double elapsedSeconds;
+
+    LoadPhase(RunContext context, Workload workload) {
+        this.context = context;
+        this.workload = workload;
+        searches = new SearchLoad(context, workload);
+    }
+
+    long getDocumentCount() {
+        return documentCount.sum();
+    }
+
+    double getElapsedSeconds() {
+        return elapsedSeconds;
+    }
+
+    Histogram getLatency() {
+        return latency;
+    }
+
+    SearchLoad getSearches() {
+        return searches;
+    }
+
+    /** Runs the load and writes one CSV row to {@code timeline} each second. */
+    void runLoad(double seconds, SplittableRandom random, PrintWriter timeline)
+            throws IOException, InterruptedException {
+        timeline.println("epoch_millis,documents,p50_ms,p99_ms,max_ms");
+        long startNanos = System.nanoTime();
+        long endNanos = startNanos + (long) (seconds * 1e9);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<?>> tasks = new ArrayList<>();
+            for (int index = 0; index < context.options().writerCount; index++) {
+                SplittableRandom writerRandom = random.split();
+                tasks.add(executor.submit(() -> {
+                    runWriter(writerRandom, startNanos, endNanos);
+                    return true;
+                }));
+            }
+            tasks.add(executor.submit(() -> searches.runSearches(startNanos, endNanos)));
+            long nextSampleNanos = startNanos + 1_000_000_000;
+            while (!tasks.isEmpty()) {
+                try {
+                    tasks.getLast().get(nextSampleNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                    tasks.removeLast();
+                } catch (TimeoutException e) {
+                    recordSample(timeline);
+                    nextSampleNanos += 1_000_000_000;
+                }
+            }
+        } catch (ExecutionException e) {
+            throw new IOException("a writer failed: " + e.getCause(), e);
+        }
+        elapsedSeconds = Math.max(seconds, (System.nanoTime() - startNanos) / 1e9);
+        recordSample(timeline);
+    }
+
+    private void runWriter(RandomGenerator random, long startNanos, long endNanos) throws IOException {
+        RequestSender sender = new RequestSender(context);
+        boolean fixedRate = context.options().documentsPerSecond > 0;
+        double intervalNanos =
+                fixedRate ? 1e9 * workload.getDocumentsPerRequest() / context.options().documentsPerSecond : 0;
+        while (true) {
+            long intendedNanos = startNanos + (long) (nextRequestNumber.getAndIncrement() * intervalNanos);
+            if (Math.max(intendedNanos, System.nanoTime()) >= endNanos) {
+                return;
+            }
+            sender.setIntendedSendNanos(intendedNanos);
+            documentCount.add(workload.executeRequest(sender, random));
+            recorder.recordValue(
+                    (sender.getResponseNanos() - (fixedRate ? intendedNanos : sender.getSendNanos())) / 1000);
+        }
+    }
+
+    private void recordSample(PrintWriter timeline) {
+        Histogram interval = recorder.getIntervalHistogram();
+        latency.add(interval);
+        long currentCount = documentCount.sum();
+        timeline.printf(
+                Locale.ROOT,
+                "%d,%d,%.2f,%.2f,%.2f%n",
+                System.currentTimeMillis(),
+                currentCount - sampledDocumentCount,
+                interval.getValueAtPercentile(50) / 1e3,
+                interval.getValueAtPercentile(99) / 1e3,
+                interval.getMaxValue() / 1e3);
+        timeline.flush();
+        sampledDocumentCount = currentCount;
+    }
+}

@@ -1,0 +1,143 @@
+package io.seqstore.search.index;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.search.mapping.Analyzers;
+import io.seqstore.search.mapping.DateFormat;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.DocValuesSkipper;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automaton;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries and doc values of one field; callers need not know the index layout. Values are encoded as {@link
+ * FieldKind} describes. A query on a field that is not searchable throws a status 400 error.
+ */
+public final class SearchField {
+    private final FieldMapping mapping;
+    private final String indexedName;
+
+    public SearchField(FieldMapping mapping) {
+        this.mapping = mapping;
+        indexedName = mapping.getIndexedName();
+    }
+
+    public FieldMapping getMapping() {
+        return mapping;
+    }
+
+    /** Returns the field's path; for an alias, the path of its target. */
+    public String getName() {
+        return mapping.name();
+    }
+
+    public FieldKind getKind() {
+        return mapping.kind();
+    }
+
+    public DateFormat getDateFormat() {
+        return mapping.dateFormat();
+    }
+
+    /** Returns the analyzer for query text on a TEXT field. */
+    public Analyzer getSearchAnalyzer() {
+        return Analyzers.getAnalyzer(mapping.getSearchAnalyzerName());
+    }
+
+    /** Returns the term for {@code text} after the normalizer of a KEYWORD field, if it has one. */
+    public BytesRef normalizeTerm(String text) {
+        return mapping.isLowercased()
+                ? Analyzers.getAnalyzer(Analyzers.STANDARD).normalize(indexedName, text)
+                : new BytesRef(text);
+    }
+
+    public Query newExistsQuery() {
+        return new FieldExistsQuery(getSearchableName());
+    }
+
+    /** For TEXT, where it scores by BM25, and for KEYWORD and IP, where the score is constant. */
+    public Query newTermQuery(BytesRef term) {
+        Query query = new TermQuery(new Term(getSearchableName(), term));
+        return getKind() == FieldKind.TEXT ? query : new ConstantScoreQuery(query);
+    }
+
+    /** For TEXT, KEYWORD and IP. */
+    public Query newTermsQuery(Collection<BytesRef> terms) {
+        return new TermInSetQuery(getSearchableName(), terms);
+    }
+
+    /** For TEXT, KEYWORD and IP. A null bound is open. */
+    public Query newTermRangeQuery(
+            @Nullable BytesRef lower, @Nullable BytesRef upper, boolean includeLower, boolean includeUpper) {
+        return new TermRangeQuery(getSearchableName(), lower, upper, includeLower, includeUpper);
+    }
+
+    /** For TEXT and KEYWORD: prefix, wildcard, regexp and fuzzy queries. {@code automaton} is deterministic, over code points. */
+    public Query newAutomatonQuery(Automaton automaton) {
+        return new AutomatonQuery(new Term(getSearchableName()), automaton);
+    }
+
+    /** For TEXT. {@code positions} has one ascending entry per term. */
+    public Query newPhraseQuery(List<BytesRef> terms, int[] positions, int slop) {
+        PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(slop);
+        for (int index = 0; index < positions.length; index++) {
+            builder.add(new Term(getSearchableName(), terms.get(index)), positions[index]);
+        }
+        return builder.build();
+    }
+
+    /** For numeric kinds. Both bounds are inclusive. */
+    public Query newLongRangeQuery(long lower, long upper) {
+        return SortedNumericDocValuesField.newSlowRangeQuery(getSearchableName(), lower, upper);
+    }
+
+    /** For numeric kinds. */
+    public Query newLongSetQuery(long[] values) {
+        return SortedNumericDocValuesField.newSlowSetQuery(getSearchableName(), values);
+    }
+
+    /** For numeric kinds. {@link DocValues#unwrapSingleton} succeeds if no document of the leaf has several values. */
+    public SortedNumericDocValues getNumericValues(LeafReader leaf) throws IOException {
+        return DocValues.getSortedNumeric(leaf, indexedName);
+    }
+
+    /** For KEYWORD and IP. */
+    public SortedSetDocValues getTermValues(LeafReader leaf) throws IOException {
+        return DocValues.getSortedSet(leaf, indexedName);
+    }
+
+    /** For numeric kinds: the value range of the leaf and of its blocks. Null if the leaf has no value. */
+    public @Nullable DocValuesSkipper getSkipper(LeafReader leaf) throws IOException {
+        return leaf.getDocValuesSkipper(indexedName);
+    }
+
+    private String getSearchableName() {
+        if (!mapping.isSearchable()) {
+            throw new StoreException(
+                    400,
+                    "query_shard_exception",
+                    "Cannot search on field [" + getName() + "] of type [" + mapping.typeName()
+                            + "] since it is not indexed.");
+        }
+        return indexedName;
+    }
+}

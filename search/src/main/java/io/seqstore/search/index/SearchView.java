@@ -1,0 +1,93 @@
+package io.seqstore.search.index;
+
+import io.seqstore.search.mapping.FieldCatalog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, thread-safe snapshot of a shard copy: the documents that are live after the operations up to {@link
+ * #getMaxSeqNo}. It is reference-counted: each acquisition or {@link #tryRetain} needs one {@link #close}.
+ */
+public final class SearchView implements AutoCloseable {
+    private static final SearchField SEQ_NO_FIELD = new SearchField(FieldCatalog.SEQ_NO);
+
+    private final IndexSearcher searcher;
+    private final FieldCatalog catalog;
+    private final long maxSeqNo;
+    private final ToLongFunction<String> idResolver;
+
+    /**
+     * Takes over one reference to {@code reader}.
+     *
+     * @param idResolver returns the seqNo of an id's newest operation up to {@code maxSeqNo}, or -1
+     */
+    public SearchView(IndexReader reader, FieldCatalog catalog, long maxSeqNo, ToLongFunction<String> idResolver) {
+        this.catalog = catalog;
+        this.maxSeqNo = maxSeqNo;
+        this.idResolver = idResolver;
+        searcher = new IndexSearcher(reader);
+        searcher.setQueryCache(null);
+    }
+
+    public IndexSearcher getSearcher() {
+        return searcher;
+    }
+
+    public IndexReader getReader() {
+        return searcher.getIndexReader();
+    }
+
+    public long getMaxSeqNo() {
+        return maxSeqNo;
+    }
+
+    public FieldCatalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns the first variant of {@code name}, or null if it is unmapped. */
+    public @Nullable SearchField getField(String name) {
+        List<SearchField> variants = getFieldVariants(name);
+        return variants.isEmpty() ? null : variants.getFirst();
+    }
+
+    /** See {@link FieldCatalog#getVariants}. */
+    public List<SearchField> getFieldVariants(String name) {
+        return catalog.getVariants(name).stream().map(SearchField::new).toList();
+    }
+
+    /** Returns the sequence number of every document of {@code leaf}. */
+    public NumericDocValues getSeqNos(LeafReader leaf) throws IOException {
+        return DocValues.unwrapSingleton(SEQ_NO_FIELD.getNumericValues(leaf));
+    }
+
+    /** Resolves {@code ids} through the copy's id index, which may read from disk. */
+    public Query newIdsQuery(Collection<String> ids) {
+        return SEQ_NO_FIELD.newLongSetQuery(
+                ids.stream().mapToLong(idResolver).filter(seqNo -> seqNo >= 0).toArray());
+    }
+
+    /** Adds a reference, unless the last one is already released. */
+    public boolean tryRetain() {
+        return getReader().tryIncRef();
+    }
+
+    @Override
+    public void close() {
+        try {
+            getReader().decRef();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

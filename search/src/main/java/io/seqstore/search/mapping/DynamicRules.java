@@ -1,0 +1,168 @@
+package io.seqstore.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the mapping of an unmapped value: type detection, then dynamic templates, then Elasticsearch's defaults. */
+public final class DynamicRules {
+    private static final List<String> VALUE_TYPES = List.of("string", "long", "double", "boolean", "date");
+    private static final Set<String> TEMPLATE_PARAMETERS =
+            Set.of("mapping match unmatch path_match path_unmatch match_pattern match_mapping_type unmatch_mapping_type"
+                    .split(" "));
+    private static final List<DateFormat> DEFAULT_DATE_FORMATS =
+            List.of(DateFormat.DEFAULT, DateFormat.forPattern("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"));
+    private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
+    private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
+    private static final int MAX_DETECTED_LENGTH = 64;
+
+    private record Template(
+            Predicate<String> valueType, Predicate<String> name, Predicate<String> path, ObjectNode mapping) {}
+
+    private final boolean numericDetection;
+    private final List<DateFormat> dateFormats;
+    private final List<Template> templates = new ArrayList<>();
+
+    DynamicRules(JsonNode root) {
+        numericDetection = root.path("numeric_detection").asBoolean(false);
+        if (!root.path("date_detection").asBoolean(true)) {
+            dateFormats = List.of();
+        } else if (root.has("dynamic_date_formats")) {
+            dateFormats = Mapping.readStrings(root.get("dynamic_date_formats")).stream()
+                    .map(DateFormat::forPattern)
+                    .toList();
+        } else {
+            dateFormats = DEFAULT_DATE_FORMATS;
+        }
+        root.path("dynamic_templates").forEach(entry -> entry.forEachEntry(this::addTemplate));
+    }
+
+    /**
+     * The type of a JSON value, as {@code match_mapping_type} names it.
+     *
+     * @param dateFormat the format that detected a date
+     */
+    public record ValueType(String name, @Nullable DateFormat dateFormat) {
+        public static final ValueType STRING = new ValueType("string", null);
+        public static final ValueType LONG = new ValueType("long", null);
+        public static final ValueType DOUBLE = new ValueType("double", null);
+        public static final ValueType BOOLEAN = new ValueType("boolean", null);
+    }
+
+    /** Applies date and numeric detection to a JSON string. */
+    public ValueType detectType(String text) {
+        if (text.length() > MAX_DETECTED_LENGTH) {
+            return ValueType.STRING;
+        }
+        if (NUMBER.matcher(text).matches()) {
+            if (!numericDetection) {
+                return ValueType.STRING;
+            }
+            return INTEGER.matcher(text).matches() ? ValueType.LONG : ValueType.DOUBLE;
+        }
+        for (DateFormat format : dateFormats) {
+            if (format.tryParse(text, ZoneOffset.UTC, false) != null) {
+                return new ValueType("date", format);
+            }
+        }
+        return ValueType.STRING;
+    }
+
+    /** Returns the mapping for a value of {@code valueType} at the unmapped {@code path}. */
+    public FieldMapping createField(String path, ValueType valueType) {
+        String name = path.substring(path.lastIndexOf('.') + 1);
+        for (Template template : templates) {
+            if (template.valueType.test(valueType.name) && template.name.test(name) && template.path.test(path)) {
+                return FieldMapping.parse(path, createDefinition(valueType).setAll(template.mapping));
+            }
+        }
+        ObjectNode definition = createDefinition(valueType);
+        if (valueType.equals(ValueType.STRING)) {
+            definition
+                    .putObject("fields")
+                    .putObject("keyword")
+                    .put("type", "keyword")
+                    .put("ignore_above", 256);
+        }
+        return FieldMapping.parse(path, definition);
+    }
+
+    private static ObjectNode createDefinition(ValueType valueType) {
+        String typeName = switch (valueType.name) {
+            case "string" -> "text";
+            case "double" -> "float";
+            default -> valueType.name;
+        };
+        ObjectNode definition = Json.MAPPER.createObjectNode().put("type", typeName);
+        if (valueType.dateFormat != null && !valueType.dateFormat.equals(DateFormat.DEFAULT)) {
+            definition.put("format", valueType.dateFormat.getPattern());
+        }
+        return definition;
+    }
+
+    private void addTemplate(String name, JsonNode definition) {
+        Mapping.validateParameters(definition, TEMPLATE_PARAMETERS, "dynamic template [" + name + "]");
+        if (!definition.path("mapping").isObject()) {
+            throw Mapping.createError("dynamic template [" + name + "] requires the object [mapping]");
+        }
+        ObjectNode mapping = definition.get("mapping").deepCopy();
+        String typeName = mapping.path("type").asText();
+        // Objects need no mapping here, and a template without conditions applies only when a bulk item names it.
+        if (typeName.equals("object")
+                || typeName.equals("nested")
+                || definition.size() == 1
+                || definition.path("match_mapping_type").asText().equals("object")) {
+            return;
+        }
+        if (typeName.equals("{dynamic_type}")) {
+            mapping.remove("type");
+        }
+        boolean regex = definition.path("match_pattern").asText().equals("regex");
+        Template template = new Template(
+                compileCondition(definition, "match_mapping_type", "unmatch_mapping_type", false),
+                compileCondition(definition, "match", "unmatch", regex),
+                compileCondition(definition, "path_match", "path_unmatch", regex),
+                mapping);
+        // Validation here guarantees that createField cannot fail during indexing.
+        for (String valueType : VALUE_TYPES) {
+            FieldMapping.parse(
+                    name, createDefinition(new ValueType(valueType, null)).setAll(mapping));
+        }
+        templates.add(template);
+    }
+
+    private static Predicate<String> compileCondition(
+            JsonNode definition, String includeKey, String excludeKey, boolean regex) {
+        Predicate<String> included =
+                definition.has(includeKey) ? compilePatterns(definition.get(includeKey), regex) : _ -> true;
+        return included.and(compilePatterns(definition.path(excludeKey), regex).negate());
+    }
+
+    private static Predicate<String> compilePatterns(JsonNode patterns, boolean regex) {
+        Predicate<String> predicate = _ -> false;
+        for (String pattern : Mapping.readStrings(patterns)) {
+            String expression = regex
+                    ? pattern
+                    : Arrays.stream(pattern.split("\\*", -1))
+                            .map(Pattern::quote)
+                            .collect(Collectors.joining(".*"));
+            try {
+                predicate = predicate.or(Pattern.compile(expression).asMatchPredicate());
+            } catch (PatternSyntaxException e) {
+                throw Mapping.createError(
+                        "dynamic template pattern [" + pattern + "] is invalid: " + e.getDescription());
+            }
+        }
+        return predicate;
+    }
+}

@@ -1,0 +1,171 @@
+package io.seqstore.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leaf field, explicit or dynamic.
+ *
+ * @param name the full dotted path
+ * @param typeName the Elasticsearch type, such as "integer" or "match_only_text"
+ * @param definition the field's JSON in the mapping; never modified
+ */
+public record FieldMapping(
+        String name,
+        String typeName,
+        FieldKind kind,
+        DateFormat dateFormat,
+        List<FieldMapping> multiFields,
+        JsonNode definition) {
+    /** The second group tunes Elasticsearch's storage and does not change which documents match. */
+    private static final Set<String> PARAMETERS =
+            Set.of(("type index doc_values fields format analyzer search_analyzer "
+                            + "normalizer norms ignore_above null_value coerce copy_to scaling_factor value position_increment_gap "
+                            + "store meta ignore_malformed eager_global_ordinals index_options index_phrases index_prefixes "
+                            + "term_vector fielddata time_series_dimension time_series_metric")
+                    .split(" "));
+
+    /** Parses and validates the definition of the field {@code name}, or throws a status 400 error. */
+    public static FieldMapping parse(String name, JsonNode definition) {
+        String typeName = definition.path("type").asText();
+        FieldKind kind = getKind(name, typeName);
+        if (kind != FieldKind.UNINDEXED) {
+            Mapping.validateParameters(definition, PARAMETERS, "field [" + name + "]");
+        }
+        DateFormat dateFormat = kind == FieldKind.DATE_NANOS ? DateFormat.DEFAULT_NANOS : DateFormat.DEFAULT;
+        if (definition.has("format")) {
+            dateFormat = DateFormat.forPattern(definition.get("format").asText());
+        }
+        List<FieldMapping> multiFields = new ArrayList<>();
+        definition.path("fields").forEachEntry((key, value) -> multiFields.add(parse(name + "." + key, value)));
+        FieldMapping field = new FieldMapping(name, typeName, kind, dateFormat, List.copyOf(multiFields), definition);
+        field.validateValues();
+        return field;
+    }
+
+    private static FieldKind getKind(String name, String typeName) {
+        return switch (typeName) {
+            case "text", "match_only_text" -> FieldKind.TEXT;
+            case "keyword", "constant_keyword", "wildcard", "flattened", "flat_object" -> FieldKind.KEYWORD;
+            case "long", "integer", "short", "byte", "unsigned_long" -> FieldKind.LONG;
+            case "double", "scaled_float" -> FieldKind.DOUBLE;
+            case "float", "half_float" -> FieldKind.FLOAT;
+            case "date" -> FieldKind.DATE;
+            case "date_nanos" -> FieldKind.DATE_NANOS;
+            case "boolean" -> FieldKind.BOOLEAN;
+            case "ip" -> FieldKind.IP;
+            case "geo_point",
+                    "geo_shape",
+                    "binary",
+                    "histogram",
+                    "aggregate_metric_double",
+                    "dense_vector",
+                    "version",
+                    "ip_range",
+                    "date_range",
+                    "long_range",
+                    "integer_range",
+                    "double_range",
+                    "float_range" -> FieldKind.UNINDEXED;
+            default ->
+                throw Mapping.createError("No handler for type [" + typeName + "] declared on field [" + name + "]");
+        };
+    }
+
+    private void validateValues() {
+        Analyzers.getAnalyzer(getAnalyzerName());
+        Analyzers.getAnalyzer(getSearchAnalyzerName());
+        if (definition.hasNonNull("normalizer") && !isLowercased()) {
+            throw Mapping.createError("normalizer " + definition.get("normalizer") + " of field [" + name
+                    + "] is not supported, expected \"lowercase\"");
+        }
+        if (typeName.equals("scaled_float")
+                && !(definition.path("scaling_factor").asDouble() > 0)) {
+            throw Mapping.createError("field [" + name + "] requires a positive [scaling_factor]");
+        }
+        if (getIgnoreAbove() < 0 || getPositionGap() < 0 || getPositionGap() > 10_000) {
+            throw Mapping.createError(
+                    "field [" + name + "] has ignore_above=" + getIgnoreAbove() + " and position_increment_gap="
+                            + getPositionGap() + ", expected at least 0, and a gap of at most 10000");
+        }
+    }
+
+    /** Returns the name in the search index, where one path can hold values of several kinds. */
+    public String getIndexedName() {
+        return name + "#" + kind.name().toLowerCase(Locale.ROOT);
+    }
+
+    public boolean isSearchable() {
+        return isAggregatable()
+                || (kind != FieldKind.UNINDEXED && definition.path("index").asBoolean(true));
+    }
+
+    public boolean isAggregatable() {
+        return kind != FieldKind.UNINDEXED
+                && kind != FieldKind.TEXT
+                && definition.path("doc_values").asBoolean(true);
+    }
+
+    /** Returns whether the value is an object whose leaves are all keywords. */
+    public boolean isFlattened() {
+        return typeName.equals("flattened") || typeName.equals("flat_object");
+    }
+
+    /** Returns whether the field has the lowercase normalizer. */
+    public boolean isLowercased() {
+        return definition.path("normalizer").asText().equals("lowercase");
+    }
+
+    public boolean isCoercing() {
+        return definition.path("coerce").asBoolean(true);
+    }
+
+    public String getAnalyzerName() {
+        return definition.path("analyzer").asText(Analyzers.STANDARD);
+    }
+
+    public String getSearchAnalyzerName() {
+        return definition.path("search_analyzer").asText(getAnalyzerName());
+    }
+
+    /** Returns the length, in UTF-16 code units, above which a keyword is ignored. */
+    public int getIgnoreAbove() {
+        return definition.path("ignore_above").asInt(Integer.MAX_VALUE);
+    }
+
+    /** Returns the number of positions between two values of a text field. */
+    public int getPositionGap() {
+        return definition.path("position_increment_gap").asInt(100);
+    }
+
+    /** Returns the text that is indexed in place of a JSON null. */
+    public @Nullable String getNullValue() {
+        return definition.path("null_value").asText(null);
+    }
+
+    /** Returns the value that a constant_keyword field has in every document. */
+    public @Nullable String getConstantValue() {
+        return typeName.equals("constant_keyword") ? definition.path("value").asText(null) : null;
+    }
+
+    public List<String> getCopyTargets() {
+        return Mapping.readStrings(definition.path("copy_to"));
+    }
+
+    /** Rounds a value of a floating-point field to the precision that is indexed. */
+    public double roundValue(double value) {
+        return switch (typeName) {
+            case "float" -> (float) value;
+            case "half_float" -> Float.float16ToFloat(Float.floatToFloat16((float) value));
+            case "scaled_float" -> {
+                double scalingFactor = definition.get("scaling_factor").asDouble();
+                yield Double.isFinite(value) ? Math.round(value * scalingFactor) / scalingFactor : value;
+            }
+            default -> value;
+        };
+    }
+}

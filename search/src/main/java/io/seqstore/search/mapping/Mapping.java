@@ -1,0 +1,210 @@
+package io.seqstore.search.mapping;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The validated explicit mapping of an index. Immutable. Invalid input throws a status 400 {@link StoreException}. */
+public final class Mapping {
+    private static final Set<String> OBJECT_PARAMETERS = Set.of(
+            "type properties dynamic enabled subobjects priority time_series_dimension include_in_parent include_in_root"
+                    .split(" "));
+    private static final Set<String> ROOT_PARAMETERS =
+            Set.of(("properties dynamic enabled subobjects dynamic_templates "
+                            + "date_detection numeric_detection dynamic_date_formats _meta _source _routing _data_stream_timestamp")
+                    .split(" "));
+
+    public static final Mapping EMPTY = parse("{}");
+
+    private final ObjectNode root;
+    private final DynamicRules dynamicRules;
+    private final Map<String, FieldMapping> fields = new LinkedHashMap<>();
+    private final Map<String, String> aliases = new HashMap<>();
+    private final Map<String, ObjectMode> objectModes = new HashMap<>();
+    private final ObjectMode rootMode;
+
+    private Mapping(ObjectNode root) {
+        this.root = root;
+        validateParameters(root, ROOT_PARAMETERS, "the root mapping");
+        JsonNode source = root.path("_source");
+        if (!source.path("enabled").asBoolean(true)
+                || !source.path("includes").isEmpty()
+                || !source.path("excludes").isEmpty()) {
+            throw createError("_source=" + source + " is not supported: the whole source is always stored");
+        }
+        if (root.path("_routing").path("required").asBoolean()) {
+            throw createError("_routing.required=true is not supported");
+        }
+        dynamicRules = new DynamicRules(root);
+        rootMode = addObject("", root, ObjectMode.DYNAMIC);
+        aliases.forEach((name, target) -> {
+            if (!fields.containsKey(target) && !fields.containsKey(getParentPath(target))) {
+                throw createError("alias [" + name + "] has path=[" + target + "], which is not a mapped field");
+            }
+        });
+    }
+
+    public static Mapping parse(String json) {
+        return parse(readJson(json));
+    }
+
+    /** Parses the value of "mappings". Dotted names are expanded into objects. */
+    public static Mapping parse(JsonNode json) {
+        return compose(List.of(json));
+    }
+
+    /** Combines the mappings of templates and a request. A later definition of a field replaces an earlier one. */
+    public static Mapping compose(List<JsonNode> mappings) {
+        ObjectNode root = Json.MAPPER.createObjectNode();
+        mappings.forEach(mapping -> MappingMerger.REPLACE.mergeRoot(root, mapping));
+        return new Mapping(root);
+    }
+
+    /** Applies a PUT _mapping body, which may add fields but not change how a mapped field is indexed. */
+    public Mapping merge(JsonNode update) {
+        ObjectNode merged = root.deepCopy();
+        MappingMerger.UPDATE.mergeRoot(merged, update);
+        return new Mapping(merged);
+    }
+
+    /** Returns a copy of the normalized JSON. */
+    public ObjectNode toJson() {
+        return root.deepCopy();
+    }
+
+    /** Returns the JSON with {@code dynamicFields} added. Of conflicting definitions, the first is shown. */
+    public ObjectNode toJson(Collection<FieldMapping> dynamicFields) {
+        ObjectNode json = toJson();
+        dynamicFields.forEach(field -> MappingMerger.KEEP.mergeProperty(json, field.name(), field.definition()));
+        MappingMerger.sortProperties(json);
+        return json;
+    }
+
+    /** Returns the leaf fields, without their multi-fields. */
+    public Collection<FieldMapping> getFields() {
+        return Collections.unmodifiableCollection(fields.values());
+    }
+
+    public @Nullable FieldMapping getField(String path) {
+        return fields.get(path);
+    }
+
+    /** Returns the target path of each alias. */
+    public Map<String, String> getAliases() {
+        return Collections.unmodifiableMap(aliases);
+    }
+
+    public DynamicRules getDynamicRules() {
+        return dynamicRules;
+    }
+
+    public boolean isObject(String path) {
+        return objectModes.containsKey(path) && !fields.containsKey(path);
+    }
+
+    /** Returns the mode of the object at {@code path}, or else of its nearest mapped ancestor. The root is "". */
+    public ObjectMode getObjectMode(String path) {
+        for (String ancestor = path; !ancestor.isEmpty(); ancestor = getParentPath(ancestor)) {
+            ObjectMode mode = objectModes.get(ancestor);
+            if (mode != null) {
+                return mode;
+            }
+        }
+        return rootMode;
+    }
+
+    /** Returns the leaf field whose path is a proper prefix of {@code path}. */
+    public @Nullable FieldMapping findEnclosingField(String path) {
+        for (String ancestor = getParentPath(path); !ancestor.isEmpty(); ancestor = getParentPath(ancestor)) {
+            FieldMapping field = fields.get(ancestor);
+            if (field != null) {
+                return field;
+            }
+        }
+        return null;
+    }
+
+    private static String getParentPath(String path) {
+        return path.substring(0, Math.max(0, path.lastIndexOf('.')));
+    }
+
+    private ObjectMode addObject(String prefix, JsonNode object, ObjectMode inheritedMode) {
+        ObjectMode mode = parseMode(object, inheritedMode);
+        object.path("properties").forEachEntry((name, definition) -> {
+            String path = prefix + name;
+            if (MappingMerger.isObjectDefinition(definition)) {
+                validateParameters(definition, OBJECT_PARAMETERS, "object [" + path + "]");
+                objectModes.put(path, addObject(path + ".", definition, mode));
+            } else if (definition.get("type").asText().equals("alias")) {
+                aliases.put(path, definition.path("path").asText());
+            } else {
+                addField(FieldMapping.parse(path, definition), mode);
+            }
+        });
+        return mode;
+    }
+
+    private void addField(FieldMapping field, ObjectMode parentMode) {
+        if (FieldCatalog.isMetadataName(field.name())) {
+            throw createError("field [" + field.name() + "] is a metadata field and cannot be mapped");
+        }
+        fields.put(field.name(), field);
+        if (field.isFlattened() && parentMode != ObjectMode.DISABLED) {
+            objectModes.put(field.name(), ObjectMode.FLATTENED);
+        } else if (field.kind() == FieldKind.UNINDEXED) {
+            objectModes.put(field.name(), ObjectMode.DISABLED);
+        }
+    }
+
+    private static ObjectMode parseMode(JsonNode object, ObjectMode inheritedMode) {
+        if (inheritedMode == ObjectMode.DISABLED || !object.path("enabled").asBoolean(true)) {
+            return ObjectMode.DISABLED;
+        }
+        String dynamic = object.path("dynamic").asText();
+        return switch (dynamic) {
+            case "" -> inheritedMode;
+            case "true", "runtime" -> ObjectMode.DYNAMIC;
+            case "false" -> ObjectMode.STATIC;
+            case "strict" -> ObjectMode.STRICT;
+            default ->
+                throw createError("dynamic=[" + dynamic + "] is invalid, expected true, false, strict or runtime");
+        };
+    }
+
+    static JsonNode readJson(String json) {
+        try {
+            return Json.MAPPER.readTree(json);
+        } catch (JsonProcessingException e) {
+            throw createError("mapping is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    /** Reads a parameter that is absent, a string or an array of strings. */
+    static List<String> readStrings(JsonNode value) {
+        return value.isTextual()
+                ? List.of(value.asText())
+                : value.valueStream().map(JsonNode::asText).toList();
+    }
+
+    static void validateParameters(JsonNode definition, Set<String> supportedNames, String description) {
+        definition.forEachEntry((name, _) -> {
+            if (!supportedNames.contains(name)) {
+                throw createError("parameter [" + name + "] of " + description + " is not supported");
+            }
+        });
+    }
+
+    static StoreException createError(String reason) {
+        return new StoreException(400, "mapper_parsing_exception", reason);
+    }
+}

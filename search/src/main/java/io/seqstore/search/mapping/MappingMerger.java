@@ -1,0 +1,143 @@
+package io.seqstore.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.StoreException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Merges mapping JSON into a normalized tree. The constants differ in how they treat a field defined twice. */
+enum MappingMerger {
+    /** The later definition applies. */
+    REPLACE,
+    /** The earlier definition applies. */
+    KEEP,
+    /** The definitions must be compatible. */
+    UPDATE;
+
+    private static final Set<String> OBJECT_TYPES = Set.of("object", "nested", "passthrough");
+    private static final Set<String> UPDATABLE_PARAMETERS = Set.of(
+            "fields ignore_above ignore_malformed meta search_analyzer coerce copy_to eager_global_ordinals fielddata norms path"
+                    .split(" "));
+
+    static boolean isObjectDefinition(JsonNode definition) {
+        return OBJECT_TYPES.contains(definition.path("type").asText("object"));
+    }
+
+    static void sortProperties(JsonNode object) {
+        if (object.get("properties") instanceof ObjectNode properties) {
+            Map<String, JsonNode> sorted = new TreeMap<>();
+            properties.forEachEntry(sorted::put);
+            properties.removeAll().setAll(sorted);
+            properties.forEach(MappingMerger::sortProperties);
+        }
+    }
+
+    void mergeRoot(ObjectNode target, JsonNode source) {
+        if (!source.isMissingNode() && !source.isNull()) {
+            mergeObject(target, "mappings", source.size() == 1 && source.has("_doc") ? source.get("_doc") : source);
+            sortProperties(target);
+        }
+    }
+
+    void mergeProperty(ObjectNode parent, String name, JsonNode definition) {
+        requireObject(name, definition);
+        int dotIndex = name.indexOf('.');
+        if (dotIndex >= 0) {
+            ObjectNode wrapper = parent.objectNode();
+            wrapper.putObject("properties").set(name.substring(dotIndex + 1), definition);
+            mergeProperty(parent, name.substring(0, dotIndex), wrapper);
+            return;
+        }
+        if (name.isBlank() && this != KEEP) {
+            throw Mapping.createError("a field name, or a part of a dotted field name, is empty");
+        }
+        ObjectNode properties = parent.withObjectProperty("properties");
+        ObjectNode existing = (ObjectNode) properties.get(name);
+        if (existing != null && isObjectDefinition(existing) && isObjectDefinition(definition)) {
+            mergeObject(existing, name, definition);
+        } else if (existing == null || this == REPLACE) {
+            if (isObjectDefinition(definition)) {
+                (this == KEEP ? KEEP : REPLACE).mergeObject(properties.putObject(name), name, definition);
+            } else {
+                properties.set(name, definition.deepCopy());
+            }
+        } else if (this == UPDATE) {
+            updateField(existing, name, definition);
+        }
+    }
+
+    private void mergeObject(ObjectNode target, String name, JsonNode source) {
+        requireObject(name, source);
+        source.forEachEntry((key, value) -> {
+            if (key.equals("properties")) {
+                requireObject(name + ".properties", value);
+                value.forEachEntry((property, definition) -> mergeProperty(target, property, definition));
+            } else if (key.equals("dynamic_templates")) {
+                mergeTemplates(target, value);
+            } else if (this == UPDATE
+                    && key.equals("enabled")
+                    && target.path(key).asBoolean(true) != value.asBoolean()) {
+                throw StoreException.ofIllegalArgument("parameter [enabled] of [" + name + "] cannot be changed");
+            } else {
+                target.set(key, value.deepCopy());
+            }
+        });
+    }
+
+    private static void mergeTemplates(ObjectNode target, JsonNode templates) {
+        Map<String, JsonNode> templatesByName = new LinkedHashMap<>();
+        for (JsonNode list : List.of(target.path("dynamic_templates"), templates)) {
+            for (JsonNode template : list) {
+                if (!list.isArray() || !template.isObject() || template.size() != 1) {
+                    throw Mapping.createError("[dynamic_templates] must be an array of objects with one member each");
+                }
+                templatesByName.put(template.fieldNames().next(), template.deepCopy());
+            }
+        }
+        target.putArray("dynamic_templates").addAll(templatesByName.values());
+    }
+
+    private static void updateField(ObjectNode existing, String name, JsonNode update) {
+        Set<String> keys = new TreeSet<>();
+        existing.fieldNames().forEachRemaining(keys::add);
+        update.fieldNames().forEachRemaining(keys::add);
+        keys.removeAll(UPDATABLE_PARAMETERS);
+        String existingType = existing.path("type").asText("object");
+        String updatedType = update.path("type").asText("object");
+        if (!existingType.equals(updatedType)) {
+            throw StoreException.ofIllegalArgument("mapper [" + name + "] cannot be changed from type [" + existingType
+                    + "] to [" + updatedType + "]");
+        }
+        for (String key : keys) {
+            if (!existing.path(key).equals(update.path(key))) {
+                throw StoreException.ofIllegalArgument(
+                        "Mapper for [" + name + "] conflicts with existing mapper: Cannot update parameter [" + key
+                                + "] from [" + existing.path(key).asText("default") + "] to ["
+                                + update.path(key).asText("default") + "]");
+            }
+        }
+        update.forEachEntry((key, value) -> {
+            if (!key.equals("fields")) {
+                existing.set(key, value.deepCopy());
+            }
+        });
+        update.path("fields").forEachEntry((key, value) -> {
+            if (existing.path("fields").get(key) instanceof ObjectNode multiField) {
+                updateField(multiField, name + "." + key, value);
+            } else {
+                existing.withObjectProperty("fields").set(key, value.deepCopy());
+            }
+        });
+    }
+
+    private static void requireObject(String name, JsonNode value) {
+        if (!value.isObject()) {
+            throw Mapping.createError("[" + name + "] must be an object, but is " + value);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package io.seqstore.replication.port;
+
+/**
+ * The durable scalar state of a copy.
+ *
+ * @param copyId the id of the controller's assignment
+ * @param creationIncarnation the node incarnation that created the files; an earlier admission was of other files
+ * @param term the highest adopted primary term
+ * @param maxSeqNo the highest slot ever filled, voids included, or -1
+ * @param globalCheckpoint the end of stable history, or -1
+ * @param retentionFloor the highest sequence number that compaction may make unreplayable, or -1
+ */
+public record CopyState(
+        long copyId,
+        long creationIncarnation,
+        long historyId,
+        long term,
+        long maxSeqNo,
+        long globalCheckpoint,
+        long retentionFloor) {
+    public static CopyState ofEmpty(long copyId, long creationIncarnation, long historyId, long term) {
+        return new CopyState(copyId, creationIncarnation, historyId, term, -1, -1, -1);
+    }
+}

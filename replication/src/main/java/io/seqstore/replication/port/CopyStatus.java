@@ -1,0 +1,56 @@
+package io.seqstore.replication.port;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of one local copy, for statistics.
+ *
+ * @param inSync whether the copy is in the in-sync set in its present incarnation
+ * @param gapCount the number of missing ranges between the local checkpoint and the highest durable slot
+ */
+public record CopyStatus(
+        ShardId shardId,
+        long copyId,
+        long historyId,
+        boolean primary,
+        boolean inSync,
+        long term,
+        long maxSeqNo,
+        long localCheckpoint,
+        long globalCheckpoint,
+        long retentionFloor,
+        int gapCount,
+        @Nullable RecoveryStatus recovery,
+        @Nullable String failure) {
+    public static CopyStatus readFrom(WireReader reader) {
+        return new CopyStatus(
+                reader.readShardId(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readVarLong(),
+                reader.readSignedVarLong(),
+                reader.readSignedVarLong(),
+                reader.readSignedVarLong(),
+                reader.readSignedVarLong(),
+                reader.readVarInt(),
+                reader.readBoolean() ? RecoveryStatus.readFrom(reader) : null,
+                reader.readOptionalString());
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeShardId(shardId).writeLong(copyId).writeLong(historyId);
+        writer.writeBoolean(primary).writeBoolean(inSync).writeVarLong(term);
+        writer.writeSignedVarLong(maxSeqNo).writeSignedVarLong(localCheckpoint);
+        writer.writeSignedVarLong(globalCheckpoint).writeSignedVarLong(retentionFloor);
+        writer.writeVarInt(gapCount).writeBoolean(recovery != null);
+        if (recovery != null) {
+            recovery.writeTo(writer);
+        }
+        writer.writeOptionalString(failure);
+    }
+}

@@ -1,0 +1,72 @@
+package io.seqstore.replication.port;
+
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.RequestId;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one copy: its records in the node's write-ahead log (WAL) and its stable history.
+ *
+ * <p>Methods run on the shard's thread unless they are marked "background". No shard-thread method waits for an fsync.
+ * An append returns a node-wide, increasing WAL position, and the record is durable once {@code ShardHost.onLogDurable}
+ * has reported that position. Records become durable in append order. Any exception fails the copy, and a {@code
+ * CorruptDataException} also allows it to be deleted and rebuilt from the primary.
+ */
+public interface CopyStore {
+    /** Returns the state. Replication reads it only after recovery, creation and installation, when it is durable. */
+    CopyState getState();
+
+    /**
+     * Returns the batches above the global checkpoint that no later void removed, in sequence order. It is read at the
+     * same times as {@link #getState}. Void ranges need no recovery beyond that removal and {@code maxSeqNo}.
+     */
+    List<Batch> getTailBatches();
+
+    /** Appends a batch that fills its range, lies above the global checkpoint and overlaps no tail batch. */
+    long appendBatch(Batch batch);
+
+    /** Appends a void for an inclusive range above the global checkpoint; see {@code BatchTail.removeRange}. */
+    long appendVoid(long fromSeqNo, long toSeqNo);
+
+    /** Appends the arguments with the current global checkpoint. {@code retentionFloor} may decrease. */
+    long appendState(long term, long historyId, long retentionFloor);
+
+    /**
+     * Moves the tail through {@code globalCheckpoint}, all of it durable, to stable history, where it is readable on
+     * return. The checkpoint can fall inside a merged batch; see {@code BatchTail.removeThrough}. Replication persists
+     * the checkpoint later, with {@link #appendState}.
+     */
+    void advanceGlobalCheckpoint(long globalCheckpoint);
+
+    /** Returns the newest stable version of a document with an explicit or generated id, a tombstone included. */
+    @Nullable
+    DocumentVersion findVersion(String id);
+
+    /** Returns the stable operation with {@code seqNo}, or null if the slot is void or compacted. */
+    @Nullable
+    StoredOperation findOperation(long seqNo);
+
+    /**
+     * Returns the lowest stable sequence number stamped for a request, or -1. The entry must outlive the compaction of
+     * the request's operations, or a late retry would take effect twice. Called once per write request.
+     */
+    long findRequest(RequestId requestId);
+
+    /** Returns the highest sequence number that compaction dropped, or -1. Thread-safe; raised before the drop is visible. */
+    long getUnreplayableSeqNo();
+
+    /**
+     * Background, or shard thread for a retried request. Returns the stable batches that overlap an inclusive range, with
+     * their blocks, in order, stopping once they total {@code maxBytes}. The first and last may extend past the range. An
+     * empty result means that the range holds no operation.
+     */
+    List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) throws IOException;
+
+    /** Background. Pins the stable history through a checkpoint at or above {@link #getUnreplayableSeqNo}. */
+    FileSnapshot openSnapshot() throws IOException;
+
+    /** Background. Starts or resumes receiving a snapshot. The present files stay in use until the commit. */
+    SnapshotInstaller beginInstall(byte[] descriptor) throws IOException;
+}

@@ -1,0 +1,25 @@
+package io.seqstore.replication.port;
+
+/**
+ * The size limits of one shard host.
+ *
+ * @param window always {@link #WINDOW} in a server; simulations shrink it to reach a full window with few operations
+ * @param maxQueuedWriteBytes per primary, for writes that wait for the window, a promotion or a handoff; excess gets 429
+ * @param catchUpBudgetBytes unacknowledged catch-up bytes that all primaries together may send to this host
+ * @param chunkBytes the target size of one catch-up or file-copy message
+ * @param fileCopyBytesPerSecond the rate at which this host receives files
+ */
+public record ReplicationLimits(
+        int window, long maxQueuedWriteBytes, int catchUpBudgetBytes, int chunkBytes, long fileCopyBytesPerSecond) {
+    /** How far above its global checkpoint a primary assigns sequence numbers. A format constant. */
+    public static final int WINDOW = 131_072;
+
+    private static final int MEBIBYTE = 1 << 20;
+
+    /** Divides a node's resources among its {@code hostCount} hosts. */
+    public static ReplicationLimits ofDefaults(long heapBytes, int hostCount) {
+        int catchUpBudgetBytes = Math.clamp(heapBytes / 32, 4 * MEBIBYTE, 16 * MEBIBYTE) / hostCount;
+        return new ReplicationLimits(
+                WINDOW, heapBytes / 8, catchUpBudgetBytes, MEBIBYTE / 2, 200L * MEBIBYTE / hostCount);
+    }
+}

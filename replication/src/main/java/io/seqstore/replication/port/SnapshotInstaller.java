@@ -1,0 +1,20 @@
+package io.seqstore.replication.port;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Receives a {@link FileSnapshot} in the background, one call at a time. Closing keeps what a resumption can reuse. */
+public interface SnapshotInstaller extends Closeable {
+    /** Returns the stream offset of the next missing byte, or the total length. It may skip bytes received earlier. */
+    long getNextOffset();
+
+    /** Writes the bytes that start at {@link #getNextOffset}. */
+    void writeChunk(byte[] bytes) throws IOException;
+
+    /**
+     * Verifies the checksums, then atomically and durably replaces the content of the same {@link CopyStore}: an empty
+     * tail, the snapshot's checkpoint, a {@code maxSeqNo} that is the higher of the old one and that checkpoint, and
+     * {@code historyId}. The copy id and the term stay. Replication makes no other call to the store meanwhile.
+     */
+    void commit(long historyId) throws IOException;
+}

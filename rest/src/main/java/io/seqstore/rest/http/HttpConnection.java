@@ -1,0 +1,280 @@
+package io.seqstore.rest.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.seqstore.common.StoreException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection, one at a time, so pipelined responses keep their order. Reading stops while
+ * decoded input waits. All state belongs to the channel's event loop.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    static final Object DRAIN_EVENT = new Object();
+
+    /** A request that is already on the wire when draining begins has this long to arrive. */
+    private static final long DRAIN_GRACE_MILLIS = 200;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+
+    private enum State {
+        IDLE,
+        READING_HEADERS,
+        AUTHENTICATING,
+        READING_BODY,
+        /** The request is refused. Its body is read and dropped, because most clients read only after they write. */
+        DISCARDING_BODY,
+        HANDLING,
+        WRITING
+    }
+
+    private final HttpServices services;
+    private final ArrayDeque<HttpObject> pendingInput = new ArrayDeque<>(2);
+    private State state = State.IDLE;
+    private long stateStartNanos = System.nanoTime();
+    private boolean isOverConnectionLimit;
+    private boolean isDraining;
+    private boolean hasDecodedInput;
+    private boolean isProcessingInput;
+    private @Nullable HttpExchange exchange;
+    private @Nullable Future<?> timeoutCheck;
+
+    HttpConnection(HttpServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        services.statistics().acceptedConnections.increment();
+        int connectionCount = services.statistics().openConnections.incrementAndGet();
+        int maxConnections = services.limits().maxConnections();
+        // A few connections past the limit stay open long enough to be told why they are refused.
+        isOverConnectionLimit = connectionCount > maxConnections;
+        if (connectionCount > maxConnections + 64L) {
+            context.close();
+            return;
+        }
+        long periodNanos = services.limits().transferTimeout().toNanos() / 4;
+        timeoutCheck = context.executor()
+                .scheduleWithFixedDelay(() -> closeIfTimedOut(context), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        hasDecodedInput = true;
+        pendingInput.add((HttpObject) message);
+        processInput(context);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (state == State.IDLE && !hasDecodedInput) {
+            enterState(State.READING_HEADERS);
+        }
+        hasDecodedInput = false;
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        services.statistics().openConnections.decrementAndGet();
+        if (timeoutCheck != null) {
+            timeoutCheck.cancel(false);
+        }
+        pendingInput.forEach(ReferenceCountUtil::release);
+        pendingInput.clear();
+        if (exchange != null && state == State.HANDLING) {
+            exchange.request.notifyDisconnect();
+        } else if (exchange != null) {
+            exchange.request.getBody().release();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event.equals(DRAIN_EVENT)) {
+            isDraining = true;
+            Runnable closeIfIdle = () -> {
+                if (state == State.IDLE) {
+                    context.close();
+                }
+            };
+            context.executor().schedule(closeIfIdle, DRAIN_GRACE_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        LOGGER.debug("closing HTTP connection from {}", context.channel().remoteAddress(), failure);
+        context.close();
+    }
+
+    private void enterState(State next) {
+        state = next;
+        stateStartNanos = System.nanoTime();
+    }
+
+    private void closeIfTimedOut(ChannelHandlerContext context) {
+        HttpLimits limits = services.limits();
+        boolean isIdle = state == State.IDLE && !isOverConnectionLimit;
+        long timeoutNanos = (isIdle ? limits.idleTimeout() : limits.transferTimeout()).toNanos();
+        if (state != State.HANDLING && System.nanoTime() - stateStartNanos > timeoutNanos) {
+            context.close();
+        }
+    }
+
+    private void processInput(ChannelHandlerContext context) {
+        if (isProcessingInput) {
+            return;
+        }
+        isProcessingInput = true;
+        try {
+            while (!pendingInput.isEmpty()
+                    && state != State.AUTHENTICATING
+                    && state != State.HANDLING
+                    && state != State.WRITING) {
+                HttpObject message = pendingInput.remove();
+                try {
+                    processMessage(context, message);
+                } finally {
+                    ReferenceCountUtil.release(message);
+                }
+            }
+        } finally {
+            isProcessingInput = false;
+        }
+        if (context.channel().config().isAutoRead() != pendingInput.isEmpty()) {
+            context.channel().config().setAutoRead(pendingInput.isEmpty());
+        }
+    }
+
+    private void processMessage(ChannelHandlerContext context, HttpObject message) {
+        if (message instanceof HttpRequest head) {
+            exchange = new HttpExchange(services, head);
+        }
+        HttpExchange current = exchange;
+        if (current == null) {
+            context.close();
+        } else if (message.decoderResult().isFailure()) {
+            current.isKeepAlive = false;
+            String reason = message.decoderResult().cause().getMessage();
+            sendResponse(
+                    context,
+                    current,
+                    RestResponse.ofError(StoreException.ofIllegalArgument("invalid HTTP: " + reason)));
+        } else if (message instanceof HttpContent content) {
+            receiveContent(context, current, content);
+        } else {
+            admitRequest(context, current);
+        }
+    }
+
+    private void admitRequest(ChannelHandlerContext context, HttpExchange current) {
+        if (isOverConnectionLimit) {
+            current.isKeepAlive = false;
+            String reason = "open connections exceed http.max_connections="
+                    + services.limits().maxConnections();
+            refuseRequest(context, current, StoreException.ofOverload(reason));
+            return;
+        }
+        enterState(State.AUTHENTICATING);
+        current.admitRequest()
+                .whenComplete((ignored, failure) -> runOnEventLoop(context, () -> {
+                    if (failure != null) {
+                        refuseRequest(context, current, failure);
+                    } else {
+                        state = State.READING_BODY;
+                        if (current.isContinueExpected) {
+                            current.isContinueExpected = false;
+                            context.writeAndFlush(new DefaultFullHttpResponse(
+                                    HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
+                        }
+                    }
+                    processInput(context);
+                }));
+    }
+
+    private void refuseRequest(ChannelHandlerContext context, HttpExchange current, Throwable failure) {
+        current.request.getBody().release();
+        RestResponse refusal = RestResponse.ofError(failure);
+        enterState(State.DISCARDING_BODY);
+        if (current.isContinueExpected) {
+            current.isKeepAlive = false;
+            sendResponse(context, current, refusal);
+        } else if (refusal.status() == 413) {
+            // The body may be arbitrarily long, so this response does not wait for its end.
+            context.writeAndFlush(encodeResponse(current, refusal));
+        } else {
+            current.deferredRefusal = refusal;
+        }
+    }
+
+    private void receiveContent(ChannelHandlerContext context, HttpExchange current, HttpContent content) {
+        if (state == State.READING_BODY) {
+            try {
+                current.request.getBody().appendChunk(content.content());
+            } catch (StoreException failure) {
+                refuseRequest(context, current, failure);
+            }
+        }
+        if (!(content instanceof LastHttpContent)) {
+            return;
+        }
+        if (state == State.READING_BODY) {
+            state = State.HANDLING;
+            current.executeRequest()
+                    .thenAccept(response -> runOnEventLoop(context, () -> sendResponse(context, current, response)));
+        } else if (current.deferredRefusal != null) {
+            sendResponse(context, current, current.deferredRefusal);
+        } else {
+            finishExchange(context, current.isKeepAlive);
+        }
+    }
+
+    private FullHttpResponse encodeResponse(HttpExchange current, RestResponse response) {
+        services.statistics().recordResponse(response.status());
+        current.isKeepAlive &= !isDraining;
+        return current.encodeResponse(response);
+    }
+
+    private void sendResponse(ChannelHandlerContext context, HttpExchange current, RestResponse response) {
+        enterState(State.WRITING);
+        context.writeAndFlush(encodeResponse(current, response)).addListener(write -> {
+            current.request.getBody().release();
+            finishExchange(context, write.isSuccess() && current.isKeepAlive);
+        });
+    }
+
+    private void finishExchange(ChannelHandlerContext context, boolean isKeepAlive) {
+        exchange = null;
+        if (isKeepAlive) {
+            enterState(State.IDLE);
+            processInput(context);
+        } else {
+            state = State.WRITING;
+            context.close();
+        }
+    }
+
+    private static void runOnEventLoop(ChannelHandlerContext context, Runnable task) {
+        if (context.executor().inEventLoop()) {
+            task.run();
+        } else {
+            context.executor().execute(task);
+        }
+    }
+}

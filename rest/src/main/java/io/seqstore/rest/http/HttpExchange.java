@@ -1,0 +1,143 @@
+package io.seqstore.rest.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import io.seqstore.common.StoreException;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one request through routing, authentication, decompression and its handler, and encodes its response. */
+final class HttpExchange {
+    private static final AsciiString PRODUCT_HEADER = AsciiString.cached("X-Elastic-Product");
+    private static final AsciiString PRODUCT = AsciiString.cached("Elasticsearch");
+    /** An HTML form cannot send any of these, so a web page cannot submit a body without a CORS preflight. */
+    private static final Set<String> MEDIA_TYPES = Set.of(
+            "application/json",
+            "application/x-ndjson",
+            "application/vnd.elasticsearch+json",
+            "application/vnd.elasticsearch+x-ndjson");
+
+    final RestRequest request;
+    boolean isKeepAlive;
+    boolean isContinueExpected;
+
+    @Nullable
+    RestResponse deferredRefusal;
+
+    private final HttpServices services;
+    private final HttpRequest head;
+    private final long contentLengthBytes;
+    private @Nullable Route route;
+
+    HttpExchange(HttpServices services, HttpRequest head) {
+        this.services = services;
+        this.head = head;
+        contentLengthBytes = head.decoderResult().isSuccess() ? HttpUtil.getContentLength(head, 0L) : 0;
+        request = new RestRequest(
+                head, new RequestBody(services.budget(), services.limits().maxContentBytes(), contentLengthBytes));
+        isKeepAlive = HttpUtil.isKeepAlive(head);
+        isContinueExpected = HttpUtil.is100ContinueExpected(head);
+    }
+
+    /** Decides from the headers alone whether the body is worth buffering. */
+    CompletableFuture<?> admitRequest() {
+        try {
+            Route matched;
+            try {
+                matched = services.router().matchRoute(request);
+            } catch (StoreException noRoute) {
+                return services.filter()
+                        .authenticate(request, Privilege.AUTHENTICATED)
+                        .thenCompose(authorizer -> CompletableFuture.failedFuture(noRoute));
+            }
+            route = matched;
+            request.getBody().checkLength(contentLengthBytes);
+            return services.filter()
+                    .authenticate(request, matched.privilege())
+                    .thenAccept(authorizer -> request.setAuthorization(matched.privilege(), authorizer));
+        } catch (IllegalArgumentException failure) {
+            return CompletableFuture.failedFuture(
+                    StoreException.ofIllegalArgument("invalid request: " + failure.getMessage()));
+        } catch (RuntimeException failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
+    CompletableFuture<RestResponse> executeRequest() {
+        services.statistics().activeRequests.increment();
+        String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING);
+        CompletableFuture<RestResponse> response = encoding == null || !request.hasBody()
+                ? invokeHandler()
+                : CompletableFuture.completedFuture(encoding)
+                        .thenComposeAsync(this::decodeAndInvokeHandler, services.workers());
+        return response.thenApply(result -> result.applyFormat(request)).handle((result, failure) -> {
+            services.statistics().activeRequests.decrement();
+            return failure == null ? result : RestResponse.ofError(failure);
+        });
+    }
+
+    private CompletableFuture<RestResponse> decodeAndInvokeHandler(String encoding) {
+        switch (encoding.toLowerCase(Locale.ROOT)) {
+            case "gzip", "x-gzip" -> request.getBody().decompress(true);
+            case "deflate" -> request.getBody().decompress(false);
+            case "identity" -> {}
+            default ->
+                throw StoreException.ofIllegalArgument(
+                        "Content-Encoding [" + encoding + "] is not supported; use gzip or deflate");
+        }
+        return invokeHandler();
+    }
+
+    private CompletableFuture<RestResponse> invokeHandler() {
+        try {
+            if (request.hasBody()) {
+                checkContentType();
+            }
+            return Objects.requireNonNull(route).handler().handleRequest(request);
+        } catch (Throwable failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    private void checkContentType() {
+        CharSequence mediaType = HttpUtil.getMimeType(head);
+        if (mediaType == null
+                || !MEDIA_TYPES.contains(mediaType.toString().trim().toLowerCase(Locale.ROOT))) {
+            throw new StoreException(
+                    406,
+                    "media_type_header_exception",
+                    "Content-Type header [" + mediaType + "] is not supported; use application/json");
+        }
+    }
+
+    FullHttpResponse encodeResponse(RestResponse response) {
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .add(PRODUCT_HEADER, PRODUCT)
+                .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, response.length());
+        response.headers().forEach(headers::add);
+        HttpUtil.setKeepAlive(headers, isKeepAlive ? head.protocolVersion() : HttpVersion.HTTP_1_1, isKeepAlive);
+        return new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                Unpooled.wrappedBuffer(
+                        response.body(), 0, head.method().equals(HttpMethod.HEAD) ? 0 : response.length()),
+                headers,
+                EmptyHttpHeaders.INSTANCE);
+    }
+}

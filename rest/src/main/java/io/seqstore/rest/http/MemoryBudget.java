@@ -1,0 +1,41 @@
+package io.seqstore.rest.http;
+
+import io.seqstore.common.StoreException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the heap that all HTTP requests in flight hold. Thread-safe. */
+public final class MemoryBudget {
+    private final long limitBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
+
+    public MemoryBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public long getReservedBytes() {
+        return reservedBytes.get();
+    }
+
+    /**
+     * Reserves {@code byteCount} for a request that already holds {@code heldBytes}.
+     *
+     * @throws StoreException 413 if the request can never fit, or 429 if it does not fit now
+     */
+    void reserveBytes(long byteCount, long heldBytes) {
+        if (heldBytes + byteCount > limitBytes) {
+            throw new StoreException(
+                    413,
+                    "content_too_long_exception",
+                    "request needs more than http.max_in_flight_bytes=" + limitBytes + " bytes of memory");
+        }
+        if (reservedBytes.addAndGet(byteCount) > limitBytes) {
+            reservedBytes.addAndGet(-byteCount);
+            throw StoreException.ofOverload(
+                    "requests in flight would exceed http.max_in_flight_bytes=" + limitBytes + "; retry later");
+        }
+    }
+
+    void releaseBytes(long byteCount) {
+        reservedBytes.addAndGet(-byteCount);
+    }
+}

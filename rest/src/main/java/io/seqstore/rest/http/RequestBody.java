@@ -1,0 +1,129 @@
+package io.seqstore.rest.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.seqstore.common.StoreException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * A request body in one contiguous heap range, and the memory charged to its request. The range is pooled, and is
+ * valid until the handler's response is complete. One thread uses it at a time.
+ */
+public final class RequestBody {
+    /** Pooling keeps bulk bodies out of the garbage collector, which treats large arrays specially. */
+    private static final PooledByteBufAllocator POOL = new PooledByteBufAllocator(false, 1, 0, 8192, 9, 0, 0, false);
+
+    private static final int MIN_POOLED_BYTES = 32 * 1024;
+    /** A client must send data before it can make the server allocate more than this. */
+    private static final int MAX_INITIAL_CAPACITY_BYTES = 1024 * 1024;
+
+    private static final int INFLATE_STEP_BYTES = 16 * 1024;
+
+    private final MemoryBudget budget;
+    private final int maxLengthBytes;
+    private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+    private long declaredLengthBytes;
+    private long reservedBytes;
+
+    /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
+    RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
+        this.budget = budget;
+        this.maxLengthBytes = maxLengthBytes;
+        this.declaredLengthBytes = declaredLengthBytes;
+    }
+
+    public byte[] getArray() {
+        return buffer.array();
+    }
+
+    public int getOffset() {
+        return buffer.arrayOffset();
+    }
+
+    public int getLength() {
+        return buffer.writerIndex();
+    }
+
+    /** Returns the array position of the first line feed at or after {@code start}, or of the end of the body. */
+    public int findLineEnd(int start) {
+        int index = buffer.indexOf(start - getOffset(), getLength(), (byte) '\n');
+        return getOffset() + (index < 0 ? getLength() : index);
+    }
+
+    /** Charges memory that the handler derives from the body. Throws a 413 or 429 if it does not fit. */
+    public void reserveMemory(long byteCount) {
+        budget.reserveBytes(byteCount, reservedBytes);
+        reservedBytes += byteCount;
+    }
+
+    void checkLength(long lengthBytes) {
+        if (lengthBytes > maxLengthBytes) {
+            throw new StoreException(
+                    413,
+                    "content_too_long_exception",
+                    "request body exceeds http.max_content_length=" + maxLengthBytes + " bytes");
+        }
+    }
+
+    void appendChunk(ByteBuf chunk) {
+        if (chunk.isReadable()) {
+            long requiredBytes = (long) getLength() + chunk.readableBytes();
+            checkLength(requiredBytes);
+            ensureCapacity(requiredBytes);
+            buffer.writeBytes(chunk);
+        }
+    }
+
+    private void ensureCapacity(long requiredBytes) {
+        if (requiredBytes <= buffer.capacity()) {
+            return;
+        }
+        long preferredBytes = declaredLengthBytes > 0
+                ? Math.min(declaredLengthBytes, Math.max(MAX_INITIAL_CAPACITY_BYTES, 8L * buffer.capacity()))
+                : Math.min(maxLengthBytes, 2L * buffer.capacity());
+        int capacityBytes = (int) Math.max(requiredBytes, preferredBytes);
+        reserveMemory(capacityBytes - buffer.capacity());
+        ByteBuf larger = capacityBytes < MIN_POOLED_BYTES
+                ? Unpooled.wrappedBuffer(new byte[capacityBytes]).clear()
+                : POOL.heapBuffer(capacityBytes, capacityBytes);
+        larger.writeBytes(buffer);
+        buffer.release();
+        buffer = larger;
+    }
+
+    /** Replaces the body with its decompressed form, which is subject to the same length limit. */
+    void decompress(boolean isGzip) {
+        ByteBuf compressed = buffer;
+        buffer = Unpooled.EMPTY_BUFFER;
+        // The gzip trailer holds the decompressed length. It is only a hint for the first allocation.
+        long expectedBytes = isGzip && compressed.writerIndex() > 4
+                ? compressed.getUnsignedIntLE(compressed.writerIndex() - 4)
+                : INFLATE_STEP_BYTES;
+        declaredLengthBytes = 0;
+        try (InputStream source = new ByteBufInputStream(compressed, true);
+                InputStream input =
+                        isGzip ? new GZIPInputStream(source, INFLATE_STEP_BYTES) : new InflaterInputStream(source)) {
+            ensureCapacity(Math.min(expectedBytes, Math.min(maxLengthBytes, 64L * compressed.writerIndex())) + 1);
+            while (buffer.writeBytes(input, buffer.writableBytes()) >= 0) {
+                checkLength(getLength());
+                ensureCapacity(getLength() + 1L);
+            }
+        } catch (IOException failure) {
+            throw StoreException.ofIllegalArgument("cannot decompress the request body: " + failure);
+        }
+    }
+
+    void release() {
+        buffer.release();
+        buffer = Unpooled.EMPTY_BUFFER;
+        if (reservedBytes > 0) {
+            budget.releaseBytes(reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package io.seqstore.rest.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.settings.Quantities;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request. Path variables and query parameters share one namespace; an invalid value throws a 400. */
+public final class RestRequest {
+    /** The heap that a Jackson tree takes per byte of dense JSON. */
+    public static final int TREE_BYTES_PER_JSON_BYTE = 16;
+
+    private final HttpRequest head;
+    private final RequestBody body;
+    private final String path;
+    private final Map<String, String> parameters = new HashMap<>();
+    private final CompletableFuture<Boolean> disconnect = new CompletableFuture<>();
+    private Privilege privilege = Privilege.ADMIN;
+    private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
+
+    RestRequest(HttpRequest head, RequestBody body) {
+        this.head = head;
+        this.body = body;
+        int queryIndex = head.uri().indexOf('?');
+        path = queryIndex < 0 ? head.uri() : head.uri().substring(0, queryIndex);
+    }
+
+    public String getMethod() {
+        return head.method().name();
+    }
+
+    /** Returns the path as it was sent, without percent-decoding. */
+    public String getPath() {
+        return path;
+    }
+
+    public @Nullable String getHeader(CharSequence name) {
+        return head.headers().get(name);
+    }
+
+    public @Nullable String getParameter(String name) {
+        return parameters.get(name);
+    }
+
+    public String getParameter(String name, String defaultValue) {
+        return parameters.getOrDefault(name, defaultValue);
+    }
+
+    public String getRequiredParameter(String name) {
+        String value = parameters.get(name);
+        if (value == null) {
+            throw StoreException.ofIllegalArgument("parameter [" + name + "] is required");
+        }
+        return value;
+    }
+
+    /** A parameter without a value, as in {@code ?pretty}, is true. */
+    public boolean getBooleanParameter(String name, boolean defaultValue) {
+        return parseParameter(name, defaultValue, text -> text.isEmpty() || Quantities.parseBoolean(text));
+    }
+
+    public int getIntParameter(String name, int defaultValue) {
+        return parseParameter(name, defaultValue, Integer::parseInt);
+    }
+
+    public long getLongParameter(String name, long defaultValue) {
+        return parseParameter(name, defaultValue, Long::parseLong);
+    }
+
+    public Duration getDurationParameter(String name, Duration defaultValue) {
+        return parseParameter(name, defaultValue, Quantities::parseDuration);
+    }
+
+    /** Returns the elements of a comma-separated parameter, or an empty list. */
+    public List<String> getListParameter(String name) {
+        return parseParameter(
+                name,
+                List.of(),
+                text -> Arrays.stream(text.split(","))
+                        .map(String::strip)
+                        .filter(element -> !element.isEmpty())
+                        .toList());
+    }
+
+    /** @param parser throws IllegalArgumentException for an invalid value */
+    public <T> T parseParameter(String name, T defaultValue, Function<String, T> parser) {
+        String text = parameters.get(name);
+        try {
+            return text == null ? defaultValue : parser.apply(text);
+        } catch (IllegalArgumentException failure) {
+            throw StoreException.ofIllegalArgument(
+                    "invalid value [" + text + "] for parameter [" + name + "]: " + failure.getMessage());
+        }
+    }
+
+    public boolean hasBody() {
+        return body.getLength() > 0;
+    }
+
+    public RequestBody getBody() {
+        return body;
+    }
+
+    /** Parses the body as a JSON object; no body gives an empty object. */
+    public ObjectNode parseJsonBody() {
+        body.reserveMemory((long) TREE_BYTES_PER_JSON_BYTE * body.getLength());
+        return parseJsonObject(body.getArray(), body.getOffset(), body.getLength());
+    }
+
+    /** Parses each line of the body as a JSON object; a blank line gives an empty object. */
+    public List<ObjectNode> parseJsonLines() {
+        List<ObjectNode> objects = new ArrayList<>();
+        int end = body.getOffset() + body.getLength();
+        int start = body.getOffset();
+        while (start < end) {
+            int lineEnd = body.findLineEnd(start);
+            body.reserveMemory(TREE_BYTES_PER_JSON_BYTE * (lineEnd - start + 8L));
+            objects.add(parseJsonObject(body.getArray(), start, lineEnd - start));
+            start = lineEnd + 1;
+        }
+        return objects;
+    }
+
+    private static ObjectNode parseJsonObject(byte[] bytes, int offset, int length) {
+        try {
+            JsonNode value = Json.MAPPER.readTree(bytes, offset, length);
+            if (value instanceof ObjectNode object) {
+                return object;
+            }
+            if (value.isMissingNode()) {
+                return Json.MAPPER.createObjectNode();
+            }
+            throw new StoreException(400, "parse_exception", "request body must be a JSON object");
+        } catch (JsonProcessingException failure) {
+            throw new StoreException(400, "parse_exception", "invalid JSON: " + failure.getOriginalMessage());
+        } catch (IOException failure) {
+            throw new StoreException(400, "parse_exception", "invalid character encoding: " + failure.getMessage());
+        }
+    }
+
+    public Authorizer getAuthorizer() {
+        return authorizer;
+    }
+
+    /** Returns whether the caller has the route's privilege on an index. Pass this to the index resolver. */
+    public boolean isIndexAllowed(String indexName) {
+        return switch (privilege) {
+            case READ, WRITE, ADMIN -> authorizer.isAllowed(privilege, indexName);
+            case CLUSTER_MONITOR, CLUSTER_ADMIN -> true;
+            case ANONYMOUS, AUTHENTICATED ->
+                authorizer.isAllowed(Privilege.READ, indexName) || authorizer.isAllowed(Privilege.WRITE, indexName);
+        };
+    }
+
+    /** Runs {@code listener}, which must not block, if the client disconnects before the response is ready. */
+    public void addDisconnectListener(Runnable listener) {
+        disconnect.thenRun(listener);
+    }
+
+    void notifyDisconnect() {
+        disconnect.complete(true);
+    }
+
+    void setAuthorization(Privilege routePrivilege, Authorizer callerAuthorizer) {
+        privilege = routePrivilege;
+        authorizer = callerAuthorizer;
+    }
+
+    /** Decodes the query string and returns the names in it. The last of several values wins. */
+    Set<String> decodeQueryParameters() {
+        if (path.length() < head.uri().length()) {
+            new QueryStringDecoder(decodeRawUtf8(head.uri()), UTF_8, true, Integer.MAX_VALUE, true)
+                    .parameters()
+                    .forEach((name, values) -> parameters.put(name, values.getLast()));
+        }
+        return parameters.keySet();
+    }
+
+    void putParameter(String name, String value) {
+        parameters.put(name, value);
+    }
+
+    /** Returns the percent-decoded segments. An inner empty segment is kept, so {@code /a//b} is not {@code /a/b}. */
+    static List<String> splitPath(String path) {
+        List<String> segments = new ArrayList<>(4);
+        for (String segment : decodeRawUtf8(path).split("/")) {
+            if (segment.indexOf('%') >= 0) {
+                segments.add(QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")));
+            } else if (!segment.isEmpty() || !segments.isEmpty()) {
+                segments.add(segment);
+            }
+        }
+        return segments;
+    }
+
+    /** Netty reads the request line as ISO-8859-1, but curl sends unescaped UTF-8. */
+    private static String decodeRawUtf8(String text) {
+        return new String(text.getBytes(ISO_8859_1), UTF_8);
+    }
+}

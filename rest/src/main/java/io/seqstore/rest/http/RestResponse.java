@@ -1,0 +1,123 @@
+package io.seqstore.rest.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A complete HTTP response. The server applies {@code filter_path} and {@code pretty} to JSON bodies.
+ *
+ * @param length the number of leading bytes of {@code body} to send
+ * @param isFiltered whether the handler has already applied {@code filter_path}
+ */
+public record RestResponse(
+        int status, String contentType, byte[] body, int length, Map<String, String> headers, boolean isFiltered) {
+    public static final String JSON_TYPE = "application/json";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RestResponse.class);
+    private static final ObjectReader EXACT_READER = Json.MAPPER
+            .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
+    /** Writes one JSON value. */
+    @FunctionalInterface
+    public interface BodyWriter {
+        void writeBody(JsonGenerator generator) throws IOException;
+    }
+
+    public static RestResponse ofJson(JsonNode body) {
+        return ofJson(200, body);
+    }
+
+    public static RestResponse ofJson(int status, JsonNode body) {
+        return generateJson(status, generator -> generator.writeTree(body));
+    }
+
+    public static RestResponse generateJson(int status, BodyWriter writer) {
+        ByteArrayBuilder output = new ByteArrayBuilder();
+        try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+            writer.writeBody(generator);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return ofBytes(status, JSON_TYPE, output.toByteArray());
+    }
+
+    public static RestResponse ofAcknowledged() {
+        return ofJson(Json.MAPPER.createObjectNode().put("acknowledged", true));
+    }
+
+    public static RestResponse ofText(int status, String text) {
+        return ofBytes(status, "text/plain; charset=UTF-8", text.getBytes(UTF_8));
+    }
+
+    public static RestResponse ofBytes(int status, String contentType, byte[] body) {
+        return new RestResponse(status, contentType, body, body.length, Map.of(), false);
+    }
+
+    static RestResponse ofError(Throwable failure) {
+        StoreException error = StoreException.from(failure);
+        if (error.getStatus() == 500) {
+            LOGGER.warn("HTTP request failed", error);
+        }
+        RestResponse response = ofJson(error.getStatus(), createErrorBody(error));
+        return error.getStatus() == 401
+                ? response.withHeader("WWW-Authenticate", "Basic realm=\"seqstore\", charset=\"UTF-8\"")
+                : response;
+    }
+
+    /** Returns Elasticsearch's {@code {"error": {...}, "status": n}}. */
+    public static ObjectNode createErrorBody(StoreException error) {
+        ObjectNode cause =
+                Json.MAPPER.createObjectNode().put("type", error.getType()).put("reason", error.getReason());
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        ObjectNode details = body.putObject("error");
+        details.putArray("root_cause").add(cause);
+        details.setAll(cause);
+        return body.put("status", error.getStatus());
+    }
+
+    public RestResponse withHeader(String name, String value) {
+        Map<String, String> updated = new HashMap<>(headers);
+        updated.put(name, value);
+        return new RestResponse(status, contentType, body, length, updated, isFiltered);
+    }
+
+    RestResponse applyFormat(RestRequest request) {
+        FilterPath filter =
+                isFiltered ? FilterPath.INCLUDE_ALL : FilterPath.parse(request.getListParameter("filter_path"));
+        boolean isPretty = !request.getParameter("pretty", "false").equals("false");
+        if ((!isPretty && filter.includesSubtree()) || !contentType.equals(JSON_TYPE) || length == 0) {
+            return this;
+        }
+        try {
+            request.getBody().reserveMemory((long) RestRequest.TREE_BYTES_PER_JSON_BYTE * length);
+        } catch (StoreException insufficientMemory) {
+            // The request has taken effect, so an error that invites a retry would be wrong.
+            return this;
+        }
+        RestResponse formatted = generateJson(status, generator -> {
+            JsonNode kept = filter.filterValue(EXACT_READER.readTree(body, 0, length));
+            if (isPretty) {
+                generator.useDefaultPrettyPrinter();
+            }
+            generator.writeTree(kept == null ? Json.MAPPER.createObjectNode() : kept);
+            generator.writeRaw(isPretty ? "\n" : "");
+        });
+        return new RestResponse(status, contentType, formatted.body, formatted.length, headers, true);
+    }
+}

@@ -1,0 +1,6 @@
+package io.seqstore.rest.http;
+
+import java.util.Set;
+
+/** A registered endpoint, with the query parameters that it accepts. */
+record Route(Privilege privilege, Set<String> parameters, RestHandler handler) {}

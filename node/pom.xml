@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.seqstore</groupId>
       <artifactId>seqstore-storage</artifactId>
     </dependency>

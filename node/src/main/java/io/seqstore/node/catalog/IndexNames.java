@@ -1,0 +1,114 @@
+package io.seqstore.node.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The syntax of index, alias and data stream names. */
+public final class IndexNames {
+    static final String BACKING_INDEX_PREFIX = ".ds-";
+
+    private static final int MAX_NAME_BYTES = 255;
+    private static final Pattern INVALID_PART = Pattern.compile("[\\\\/*?\"<>| ,#:\\p{Cc}\\p{Cs}]|^[-_+]|^\\.{0,2}$");
+    private static final Pattern BACKING_INDEX = Pattern.compile("\\.ds-(.+)-\\d{4}\\.\\d{2}\\.\\d{2}-\\d+");
+    private static final Pattern NUMBERED_NAME = Pattern.compile("(.*-)(\\d{1,18})(>?)");
+    /** <code>{math}</code>, <code>{math{format}}</code> or <code>{math{format|zone}}</code>. */
+    private static final Pattern DATE_PLACEHOLDER = Pattern.compile("\\{([^{}]+)(?:\\{([^{}|]+)(?:\\|([^{}]+))?})?}");
+
+    private IndexNames() {}
+
+    /** Throws a 400 unless a client may give {@code name} to a new index, alias or data stream. */
+    public static void validateName(String name, boolean isAlias) {
+        String problem;
+        if (INVALID_PART.matcher(name).find()) {
+            problem = "must not be empty, '.' or '..', start with '_', '-' or '+', or contain a space,"
+                    + " a control character or any of \\/*?\"<>|,#:";
+        } else if (!isAlias && !name.equals(name.toLowerCase(Locale.ROOT))) {
+            problem = "must be lowercase";
+        } else if (name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+            problem = "must be at most " + MAX_NAME_BYTES + " bytes";
+        } else if (name.startsWith(BACKING_INDEX_PREFIX)) {
+            problem = "must not start with '" + BACKING_INDEX_PREFIX + "', which is reserved for data streams";
+        } else {
+            return;
+        }
+        throw new StoreException(400, "invalid_index_name_exception", "Invalid index name [" + name + "], " + problem);
+    }
+
+    public static boolean isInUse(ClusterMetadata metadata, String name) {
+        return metadata.findIndex(name) != null || IndexGroup.ENTRIES.findValue(metadata, name) != null;
+    }
+
+    /** Returns the data stream name of a backing index, and any other name unchanged. */
+    public static String getResourceName(String indexName) {
+        if (!indexName.startsWith(BACKING_INDEX_PREFIX)) {
+            return indexName;
+        }
+        Matcher matcher = BACKING_INDEX.matcher(indexName);
+        return matcher.matches() ? matcher.group(1) : indexName;
+    }
+
+    static String formatBackingIndexName(String dataStreamName, long generation) {
+        return String.format(
+                Locale.ROOT,
+                "%s%s-%s-%06d",
+                BACKING_INDEX_PREFIX,
+                dataStreamName,
+                resolveDateMath("<{now}>"),
+                generation);
+    }
+
+    /** Returns the number that ends the name of an index that rolls over. */
+    public static long parseGeneration(String name) {
+        return Long.parseLong(matchNumberedName(name).group(2));
+    }
+
+    static String incrementGeneration(String name) {
+        Matcher matcher = matchNumberedName(name);
+        return String.format(Locale.ROOT, "%s%06d%s", matcher.group(1), parseGeneration(name) + 1, matcher.group(3));
+    }
+
+    private static Matcher matchNumberedName(String name) {
+        Matcher matcher = NUMBERED_NAME.matcher(name);
+        if (!matcher.matches()) {
+            throw StoreException.ofIllegalArgument(
+                    "index name [" + name + "] must end with '-' and a number to roll over");
+        }
+        return matcher;
+    }
+
+    /** Resolves a name such as <code>&lt;logs-{now/d}&gt;</code>, and returns any other name unchanged. */
+    public static String resolveDateMath(String name) {
+        if (!name.startsWith("<") || !name.endsWith(">")) {
+            return name;
+        }
+        long nowMillis = FaultPoints.getWallClockMillis();
+        try {
+            return DATE_PLACEHOLDER
+                    .matcher(name.substring(1, name.length() - 1))
+                    .replaceAll(placeholder -> {
+                        ZoneId zone = ZoneId.of(requireNonNullElse(placeholder.group(3), "UTC"));
+                        if (!placeholder.group(1).equals("now")) {
+                            throw new IllegalArgumentException("only [now] is supported");
+                        }
+                        Instant instant = Instant.ofEpochMilli(nowMillis);
+                        String format = requireNonNullElse(placeholder.group(2), "uuuu.MM.dd");
+                        return Matcher.quoteReplacement(
+                                DateTimeFormatter.ofPattern(format, Locale.ROOT).format(instant.atZone(zone)));
+                    });
+        } catch (IllegalArgumentException | DateTimeException failure) {
+            throw StoreException.ofIllegalArgument(
+                    "invalid date math in index name [" + name + "]: " + failure.getMessage());
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.seqstore.node.catalog;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves index expressions, such as {@code logs-*,-logs-old,my-alias}, in one metadata version.
+ *
+ * @param isAllowed tests an index name, or the data stream name of a backing index. A wildcard skips what is not
+ *     allowed; naming it explicitly gives a 403.
+ */
+public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Predicate<String> isAllowed) {
+    /** Returns the indices in name order. A null or empty expression selects all. */
+    public List<IndexMetadata> resolveIndices(@Nullable String expression) {
+        SortedSet<String> indexNames = new TreeSet<>();
+        visitNames(
+                expression,
+                name -> indexNames.addAll(listIndexNames(name)),
+                name -> listIndexNames(name).forEach(indexNames::remove));
+        if (indexNames.isEmpty() && !options.allowNoIndices()) {
+            throw StoreException.ofIndexNotFound(String.valueOf(expression));
+        }
+        return indexNames.stream().map(metadata::getIndex).toList();
+    }
+
+    /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */
+    public SortedSet<String> resolveNames(@Nullable String expression) {
+        SortedSet<String> names = new TreeSet<>();
+        visitNames(expression, names::add, names::remove);
+        return names;
+    }
+
+    /** Throws a 403 unless {@code isAllowed} accepts the index, or its data stream. */
+    public static void checkAuthorization(Predicate<String> isAllowed, String indexName) {
+        String resourceName = IndexNames.getResourceName(indexName);
+        if (!isAllowed.test(resourceName)) {
+            throw new StoreException(
+                    403, "security_exception", "action is unauthorized on index [" + resourceName + "]");
+        }
+    }
+
+    private void visitNames(@Nullable String expression, Consumer<String> include, Consumer<String> exclude) {
+        for (String part : (expression == null || expression.isEmpty() ? "*" : expression).split(",")) {
+            boolean isExclusion = part.startsWith("-");
+            String name = part.equals("_all") ? "*" : IndexNames.resolveDateMath(part.substring(isExclusion ? 1 : 0));
+            if (isExclusion) {
+                expandPattern(name, true).forEach(exclude);
+            } else if (Wildcards.isPattern(name)) {
+                SortedSet<String> matches = options.expandOpen()
+                        ? expandPattern(name, options.expandHidden() || name.startsWith("."))
+                        : new TreeSet<>();
+                if (matches.isEmpty() && !options.allowNoIndices()) {
+                    throw StoreException.ofIndexNotFound(name);
+                }
+                matches.forEach(include);
+            } else {
+                listIndexNames(name).forEach(indexName -> checkAuthorization(isAllowed, indexName));
+                if (IndexNames.isInUse(metadata, name)) {
+                    include.accept(name);
+                } else if (!options.ignoreUnavailable()) {
+                    throw StoreException.ofIndexNotFound(name);
+                }
+            }
+        }
+    }
+
+    private SortedSet<String> expandPattern(String pattern, boolean includeHidden) {
+        SortedSet<String> names =
+                new TreeSet<>(IndexGroup.ENTRIES.getValues(metadata).keySet());
+        names.removeIf(name -> !Wildcards.matches(pattern, name));
+        for (IndexMetadata index : metadata.getIndices()) {
+            if (Wildcards.matches(pattern, index.name())
+                    && (includeHidden || !index.settings().get(IndexSettings.HIDDEN))) {
+                names.add(index.name());
+            }
+        }
+        names.removeIf(name ->
+                !listIndexNames(name).stream().map(IndexNames::getResourceName).allMatch(isAllowed));
+        return names;
+    }
+
+    private List<String> listIndexNames(String name) {
+        IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
+        return group == null ? List.of(name) : group.listIndexNames();
+    }
+}

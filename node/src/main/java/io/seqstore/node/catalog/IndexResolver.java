@@ -6,7 +6,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Predicate<String> isAllowed) {
     /** Returns the indices in name order. A null or empty expression selects all. */
     public List<IndexMetadata> resolveIndices(@Nullable String expression) {
-        SortedSet<String> indexNames = new TreeSet<>();
+        Set<String> indexNames = new TreeSet<>();
         visitNames(
                 expression,
                 name -> indexNames.addAll(listIndexNames(name)),
@@ -33,8 +33,8 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
     }
 
     /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */
-    public SortedSet<String> resolveNames(@Nullable String expression) {
-        SortedSet<String> names = new TreeSet<>();
+    public Set<String> resolveNames(@Nullable String expression) {
+        Set<String> names = new TreeSet<>();
         visitNames(expression, names::add, names::remove);
         return names;
     }
@@ -55,7 +55,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
             if (isExclusion) {
                 expandPattern(name, true).forEach(exclude);
             } else if (Wildcards.isPattern(name)) {
-                SortedSet<String> matches = options.expandOpen()
+                Set<String> matches = options.expandOpen()
                         ? expandPattern(name, options.expandHidden() || name.startsWith("."))
                         : new TreeSet<>();
                 if (matches.isEmpty() && !options.allowNoIndices()) {
@@ -73,9 +73,8 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         }
     }
 
-    private SortedSet<String> expandPattern(String pattern, boolean includeHidden) {
-        SortedSet<String> names =
-                new TreeSet<>(IndexGroup.ENTRIES.getValues(metadata).keySet());
+    private Set<String> expandPattern(String pattern, boolean includeHidden) {
+        Set<String> names = new TreeSet<>(IndexGroup.ENTRIES.getValues(metadata).keySet());
         names.removeIf(name -> !Wildcards.matches(pattern, name));
         for (IndexMetadata index : metadata.getIndices()) {
             if (Wildcards.matches(pattern, index.name())

@@ -73,6 +73,15 @@ public final class ClusterMetadata {
         return nodes.get(name);
     }
 
+    /** Throws a status 404 error if the node is not registered. */
+    public NodeMetadata getNode(String name) {
+        NodeMetadata node = findNode(name);
+        if (node == null) {
+            throw new StoreException(404, "resource_not_found_exception", "no such node [" + name + "]");
+        }
+        return node;
+    }
+
     /** Returns all indices in name order. */
     public Collection<IndexMetadata> getIndices() {
         return indicesByName.values();
@@ -140,6 +149,19 @@ public final class ClusterMetadata {
     /** Returns whether the shard has a primary for which {@link #isCopyStarted} holds. */
     public boolean hasStartedPrimary(ShardMetadata shard) {
         return shard.primaryNode() != null && isCopyStarted(shard, shard.primaryNode());
+    }
+
+    /** Returns whether the copy is in the in-sync set, has not failed, and was admitted on its node's present disk. */
+    public boolean isCopyPromotable(ShardMetadata shard, AssignedCopy copy) {
+        InSyncCopy member = shard.findInSyncCopy(copy.nodeName());
+        return member != null
+                && !copy.failed()
+                && member.incarnation() >= getNode(copy.nodeName()).oldestTrustedIncarnation();
+    }
+
+    /** Returns text such as {@code shard [logs][3]}, for messages. */
+    public String describeShard(ShardId shardId) {
+        return "shard [" + getIndex(shardId.indexId()).name() + "][" + shardId.shardNumber() + "]";
     }
 
     public ClusterMetadata applyDelta(MetadataDelta delta) {

@@ -3,7 +3,7 @@ package io.seqstore.common.metadata;
 /** A node's disk usage relative to the allocation watermarks. */
 public enum DiskState {
     NORMAL,
-    /** The node receives no relocated or rebuilt copy. */
+    /** The node receives a copy only if no other node can. */
     ABOVE_LOW_WATERMARK,
     /** Copies are moved off the node. */
     ABOVE_HIGH_WATERMARK

@@ -1,0 +1,163 @@
+package io.seqstore.controller.state;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.List;
+
+/** An input of {@link ControllerStateMachine}. Applying a command twice in a row has the effect of applying it once. */
+public sealed interface Command {
+    void writeTo(WireWriter writer);
+
+    static Command readFrom(WireReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case 0 -> new Tick();
+            case 1 -> new InitializeCluster(reader.readString());
+            case 2 ->
+                new RegisterNode(
+                        NodeDescriptor.readFrom(reader),
+                        reader.readVarLong(),
+                        reader.readLong(),
+                        reader.readString(),
+                        reader.readLong());
+            case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
+            case 4 -> new RecordLogPosition(reader.readString(), reader.readVarLong(), reader.readLong());
+            case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
+            case 6 -> new ReportCopy(CopyReport.readFrom(reader));
+            case 7 -> new Transaction(reader.readLong(), reader.readList(MetadataChange::readFrom));
+            case 8 -> new SetDraining(reader.readString(), reader.readBoolean());
+            case 9 -> new SetDiskState(reader.readString(), reader.readEnum(DiskState.values()));
+            case 10 -> new RemoveNode(reader.readString());
+            case 11 -> new MoveCopy(reader.readShardId(), reader.readString(), reader.readString());
+            case 12 -> new MovePrimary(reader.readShardId(), reader.readString());
+            case 13 -> new PromoteStaleCopy(reader.readShardId(), reader.readVarLong(), reader.readString());
+            default -> throw new CorruptDataException("unknown controller command tag=" + tag);
+        };
+    }
+
+    /** Only advances time. */
+    record Tick() implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(0);
+        }
+    }
+
+    /** Sets the cluster uuid unless it is set. */
+    record InitializeCluster(String clusterUuid) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(1).writeString(clusterUuid);
+        }
+    }
+
+    /**
+     * Starts a new incarnation, which is the result's value.
+     *
+     * @param previousIncarnation the node's incarnation in the metadata, or 0. It rejects the delayed registration of a
+     *     dead process.
+     * @param processId random per process; identifies a retry
+     * @param diskId random per data directory
+     * @param logPosition the durable log position before this process appended anything
+     */
+    record RegisterNode(
+            NodeDescriptor descriptor, long previousIncarnation, long processId, String diskId, long logPosition)
+            implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            descriptor.writeTo(writer.writeByte(2));
+            writer.writeVarLong(previousIncarnation).writeLong(processId);
+            writer.writeString(diskId).writeLong(logPosition);
+        }
+    }
+
+    record SetNodeState(String nodeName, long incarnation, NodeState state) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(3).writeString(nodeName).writeVarLong(incarnation).writeEnum(state);
+        }
+    }
+
+    record RecordLogPosition(String nodeName, long incarnation, long logPosition) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(4).writeString(nodeName).writeVarLong(incarnation).writeLong(logPosition);
+        }
+    }
+
+    record ChangeInSyncSet(InSyncRequest request) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            request.writeTo(writer.writeByte(5));
+        }
+    }
+
+    record ReportCopy(CopyReport report) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            report.writeTo(writer.writeByte(6));
+        }
+    }
+
+    /** {@code transactionId} is random and identifies a retry. */
+    record Transaction(long transactionId, List<MetadataChange> changes) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(7).writeLong(transactionId).writeCollection(changes, MetadataChange::writeTo);
+        }
+    }
+
+    record SetDraining(String nodeName, boolean draining) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(8).writeString(nodeName).writeBoolean(draining);
+        }
+    }
+
+    record SetDiskState(String nodeName, DiskState diskState) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(9).writeString(nodeName).writeEnum(diskState);
+        }
+    }
+
+    /** Deletes an absent node, so that its copies are rebuilt without further delay. */
+    record RemoveNode(String nodeName) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(10).writeString(nodeName);
+        }
+    }
+
+    /** Builds a copy on {@code targetNode}, then retires the one on {@code sourceNode}. */
+    record MoveCopy(ShardId shardId, String sourceNode, String targetNode) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(11).writeShardId(shardId).writeString(sourceNode).writeString(targetNode);
+        }
+    }
+
+    /** Asks the primary to hand off to the started copy on {@code targetNode}. */
+    record MovePrimary(ShardId shardId, String targetNode) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(12).writeShardId(shardId).writeString(targetNode);
+        }
+    }
+
+    /** Ends history {@code historyId} and starts a new one from whatever {@code nodeName} holds. May lose data. */
+    record PromoteStaleCopy(ShardId shardId, long historyId, String nodeName) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(13).writeShardId(shardId).writeVarLong(historyId).writeString(nodeName);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package io.seqstore.controller.state;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of one command. {@code value} is 0 unless the command defines it. A failed command changes nothing. */
+public record CommandResult(long value, @Nullable StoreException failure) {
+    public static CommandResult readFrom(WireReader reader) {
+        return new CommandResult(reader.readVarLong(), reader.readBoolean() ? StoreException.readFrom(reader) : null);
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeVarLong(value).writeBoolean(failure != null);
+        if (failure != null) {
+            failure.writeTo(writer);
+        }
+    }
+}

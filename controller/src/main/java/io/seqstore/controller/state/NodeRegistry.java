@@ -1,0 +1,138 @@
+package io.seqstore.controller.state;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/** Assigns incarnations, and detects empty and old disks from the log positions that nodes have reported. */
+final class NodeRegistry {
+    private record Registration(String nodeName, long processId, String diskId, long logPosition) {
+        static Registration readFrom(WireReader reader) {
+            return new Registration(reader.readString(), reader.readLong(), reader.readString(), reader.readLong());
+        }
+
+        void writeTo(WireWriter writer) {
+            writer.writeString(nodeName)
+                    .writeLong(processId)
+                    .writeString(diskId)
+                    .writeLong(logPosition);
+        }
+    }
+
+    private final MetadataEditor editor;
+    private final Map<String, Registration> registrations = new TreeMap<>();
+    private long lastIncarnation;
+
+    NodeRegistry(MetadataEditor editor) {
+        this.editor = editor;
+    }
+
+    long registerNode(Command.RegisterNode command, long nowMillis) {
+        String name = command.descriptor().name();
+        NodeMetadata node = editor.getMetadata().findNode(name);
+        Registration previous = registrations.get(name);
+        long incarnation = lastIncarnation + 1;
+        long oldestTrustedIncarnation = incarnation;
+        if (node != null && previous != null) {
+            if (previous.processId == command.processId()) {
+                return node.incarnation();
+            }
+            TransactionExecutor.requireVersion(
+                    "the incarnation of node [" + name + "]", node.incarnation(), command.previousIncarnation());
+            boolean sameDisk = previous.diskId.equals(command.diskId());
+            if (!sameDisk
+                    && node.isReachable()
+                    && !node.transportEndpoint().equals(command.descriptor().transportEndpoint())) {
+                throw StoreException.ofIllegalArgument(
+                        "node.name [" + name + "] is in use by the node at " + node.transportEndpoint());
+            }
+            if (sameDisk && command.logPosition() >= previous.logPosition) {
+                oldestTrustedIncarnation = node.oldestTrustedIncarnation();
+            }
+            if (!command.descriptor().hasDataRole()
+                    && !editor.getPlacement().getShardIds(name).isEmpty()) {
+                throw StoreException.ofIllegalArgument(
+                        "node [" + name + "] holds shard copies: drain it before removing [data] from node.roles");
+            }
+        }
+        lastIncarnation = incarnation;
+        registrations.put(name, new Registration(name, command.processId(), command.diskId(), command.logPosition()));
+        editor.putNode(new NodeMetadata(
+                command.descriptor(),
+                incarnation,
+                oldestTrustedIncarnation,
+                NodeState.LIVE,
+                nowMillis,
+                node != null && node.draining(),
+                DiskState.NORMAL));
+        return incarnation;
+    }
+
+    void setNodeState(Command.SetNodeState command, long nowMillis) {
+        NodeMetadata node = editor.getMetadata().findNode(command.nodeName());
+        if (node != null && node.incarnation() == command.incarnation() && node.state() != command.state()) {
+            editor.putNode(node.withState(command.state(), nowMillis));
+        }
+    }
+
+    void recordLogPosition(Command.RecordLogPosition command) {
+        NodeMetadata node = editor.getMetadata().findNode(command.nodeName());
+        if (node != null && node.incarnation() == command.incarnation()) {
+            registrations.computeIfPresent(
+                    node.name(),
+                    (name, previous) -> new Registration(
+                            name,
+                            previous.processId,
+                            previous.diskId,
+                            Math.max(previous.logPosition, command.logPosition())));
+        }
+    }
+
+    void updateNode(String nodeName, UnaryOperator<NodeMetadata> update) {
+        editor.putNode(update.apply(editor.getMetadata().getNode(nodeName)));
+    }
+
+    void removeNode(String nodeName) {
+        ClusterMetadata metadata = editor.getMetadata();
+        NodeMetadata node = metadata.findNode(nodeName);
+        if (node == null) {
+            return;
+        }
+        if (node.isReachable()) {
+            throw StoreException.ofIllegalArgument(
+                    "node [" + nodeName + "] is running: drain and stop it before removing it");
+        }
+        List<ShardMetadata> shards = editor.getPlacement().getShardIds(nodeName).stream()
+                .map(metadata::getShard)
+                .toList();
+        for (ShardMetadata shard : shards) {
+            if (shard.findInSyncCopy(nodeName) != null
+                    || (shard.primaryTerm() > 0 && !metadata.hasStartedPrimary(shard))) {
+                throw StoreException.ofIllegalArgument(
+                        "node [" + nodeName + "] may hold the last copy of " + metadata.describeShard(shard.shardId()));
+            }
+        }
+        shards.forEach(shard -> editor.putShard(CopyPlanner.unassignCopy(shard, nodeName)));
+        registrations.remove(nodeName);
+        editor.deleteNode(nodeName);
+    }
+
+    void writeState(WireWriter writer) {
+        writer.writeVarLong(lastIncarnation).writeCollection(registrations.values(), Registration::writeTo);
+    }
+
+    void readState(WireReader reader) {
+        lastIncarnation = reader.readVarLong();
+        reader.readList(Registration::readFrom)
+                .forEach(registration -> registrations.put(registration.nodeName, registration));
+    }
+}

@@ -79,6 +79,7 @@ public final class LogGenerator {
                 appendNestedFields(output, random);
             }
             appendTime(output.appendAscii("\"message\":\""), timeMillis - timeMillis % 7);
+            output.appendAscii(" [t").appendDecimal(random.nextInt(16)).appendAscii("]");
             for (int remaining = shape == DocumentShape.LARGE ? LARGE_LINE_COUNT : 1; remaining > 0; remaining--) {
                 messages.appendLine(output.appendAscii(remaining % 2 == 0 ? "\\n" : " "), random, service);
             }

@@ -1,0 +1,34 @@
+package io.seqstore.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.client.RestClient;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "verify", description = "Compare all copies up to the global checkpoint. Exits 1 on a difference.")
+final class VerifyCommand implements Callable<Integer> {
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Parameters(paramLabel = "INDEX", arity = "0..1", description = "Index name or pattern (default: all).")
+    String index = "_all";
+
+    @Override
+    public Integer call() throws IOException {
+        try (RestClient client = connection.openClient()) {
+            JsonNode result = client.requestJson("POST", "/" + RestClient.encodeComponent(index) + "/_verify", "");
+            boolean consistent = result.required("consistent").asBoolean();
+            for (JsonNode shard : result.path("shards")) {
+                if (!shard.path("consistent").asBoolean(consistent)) {
+                    System.out.println(shard.toPrettyString());
+                }
+            }
+            System.out.println(result.path("shards").size() + " shards compared: "
+                    + (consistent ? "all copies are identical" : "NOT CONSISTENT"));
+            return consistent ? 0 : 1;
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.seqstore.cli.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.seqstore.cli.ingest.LogFileReader.SourceLine;
+import io.seqstore.client.BulkResponseParser;
+import io.seqstore.client.BulkResponseParser.ItemResult;
+import io.seqstore.client.ClientResponse;
+import io.seqstore.client.RestClient;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Sends documents in concurrent bulks. Each has an id that is unique to this run, so a resent bulk stores no duplicate. */
+final class BulkUploader {
+    private static final int CONCURRENT_BULK_COUNT = 4;
+    private static final int MAX_BULK_DOCUMENTS = 5_000;
+    private static final int MAX_BULK_CHARACTERS = 2 << 20;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+    private record Item(long number, SourceLine line) {}
+
+    private final List<RestClient> clients;
+    private final String path;
+    private final Duration retryTimeout;
+    private final IngestProgress progress;
+    private final String idPrefix = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    private final Semaphore permits = new Semaphore(CONCURRENT_BULK_COUNT);
+    private final AtomicInteger nextClientIndex = new AtomicInteger();
+    private volatile @Nullable IOException failure;
+    private List<Item> items = new ArrayList<>();
+    private int characterCount;
+    private long nextItemNumber;
+
+    BulkUploader(List<RestClient> clients, String index, Duration retryTimeout, IngestProgress progress) {
+        this.clients = clients;
+        this.path = "/" + RestClient.encodeComponent(index) + "/_bulk?filter_path=errors,items.*.error,items.*.status";
+        this.retryTimeout = retryTimeout;
+        this.progress = progress;
+    }
+
+    /** Blocks while all bulks are in flight. Throws if an earlier bulk failed. */
+    synchronized void addDocument(SourceLine line) throws IOException {
+        throwIfFailed();
+        if (items.size() == MAX_BULK_DOCUMENTS || characterCount + line.json().length() > MAX_BULK_CHARACTERS) {
+            startBulk();
+        }
+        items.add(new Item(nextItemNumber++, line));
+        characterCount += line.json().length();
+    }
+
+    /** Starts to send the documents added so far. */
+    synchronized void startBulk() {
+        List<Item> bulk = items;
+        if (bulk.isEmpty() || failure != null) {
+            return;
+        }
+        items = new ArrayList<>();
+        characterCount = 0;
+        permits.acquireUninterruptibly();
+        Thread.startVirtualThread(() -> {
+            try {
+                sendWithRetries(bulk);
+            } catch (IOException | InterruptedException | RuntimeException e) {
+                failure = new IOException(
+                        "cannot store the lines from " + bulk.getFirst().line.location() + ": " + e.getMessage(), e);
+            } finally {
+                permits.release();
+            }
+        });
+    }
+
+    synchronized void awaitCompletion() throws IOException {
+        startBulk();
+        permits.acquireUninterruptibly(CONCURRENT_BULK_COUNT);
+        permits.release(CONCURRENT_BULK_COUNT);
+        throwIfFailed();
+    }
+
+    private void throwIfFailed() throws IOException {
+        IOException currentFailure = failure;
+        if (currentFailure != null) {
+            throw currentFailure;
+        }
+    }
+
+    private void sendWithRetries(List<Item> remaining) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        for (long delayMillis = 50; ; delayMillis = Math.min(2 * delayMillis, 2_000)) {
+            String retryReason = sendBulk(remaining);
+            if (remaining.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() > deadlineNanos) {
+                throw new IOException(retryReason);
+            }
+            if (delayMillis >= 800) {
+                progress.printNotice(remaining.getFirst().line.location(), "retrying: " + retryReason);
+            }
+            Thread.sleep(delayMillis);
+        }
+    }
+
+    /** Leaves in {@code remaining} the items to resend, and returns the reason for them. */
+    private String sendBulk(List<Item> remaining) throws IOException {
+        StringBuilder body = new StringBuilder();
+        for (Item item : remaining) {
+            body.append("{\"create\":{\"_id\":\"")
+                    .append(idPrefix)
+                    .append('.')
+                    .append(item.number)
+                    .append("\"}}\n")
+                    .append(item.line.json())
+                    .append('\n');
+        }
+        ClientResponse response;
+        try {
+            response = clients.get(Math.floorMod(nextClientIndex.getAndIncrement(), clients.size()))
+                    .sendRequest(
+                            "POST",
+                            path,
+                            Unpooled.wrappedBuffer(body.toString().getBytes(UTF_8)),
+                            false,
+                            REQUEST_TIMEOUT);
+        } catch (IOException e) {
+            return String.valueOf(e.getMessage());
+        }
+        if (isRetryable(response.status())) {
+            return response.describeError();
+        }
+        if (!response.isSuccessful()) {
+            throw new IOException(response.describeError());
+        }
+        List<Item> sent = List.copyOf(remaining);
+        List<ItemResult> results = BulkResponseParser.parseItems(response.body(), sent.size());
+        remaining.clear();
+        String retryReason = "";
+        for (int index = 0; index < sent.size(); index++) {
+            ItemResult result = results.get(index);
+            if (result.isAcknowledged() || result.status() == 409) {
+                progress.storedCount.increment();
+            } else if (isRetryable(result.status())) {
+                remaining.add(sent.get(index));
+                retryReason = String.valueOf(result.error());
+            } else {
+                progress.rejectLine(sent.get(index).line.location(), String.valueOf(result.error()));
+            }
+        }
+        return retryReason;
+    }
+
+    private static boolean isRetryable(int status) {
+        return status == 429 || status >= 500;
+    }
+}

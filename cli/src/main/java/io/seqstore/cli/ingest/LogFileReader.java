@@ -1,0 +1,139 @@
+package io.seqstore.cli.ingest;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the lines of one file into documents: a JSON object stays as it is, and any other line becomes a {@code message}. */
+final class LogFileReader {
+    /** A noncharacter that the decoder substitutes for bytes that are invalid in the encoding. */
+    private static final String INVALID_BYTES = "\uFFFF";
+
+    private static final Pattern MULTILINE_JSON_START = Pattern.compile("[\\[{]|\\[\\s*\\{\\s*(\".*)?");
+
+    /** How lines are interpreted. */
+    enum LineFormat {
+        AUTO,
+        NDJSON,
+        TEXT
+    }
+
+    /** A document, with the {@code file:line} that it came from. */
+    record SourceLine(String location, String json) {}
+
+    private final BufferedReader reader;
+    private final String fileName;
+    private final Charset charset;
+    private final LineFormat format;
+    private final IngestProgress progress;
+    private long lineNumber;
+    private boolean foundContent;
+
+    LogFileReader(
+            InputStream input, String fileName, Charset defaultCharset, LineFormat format, IngestProgress progress)
+            throws IOException {
+        BufferedInputStream buffered = new BufferedInputStream(input, 1 << 16);
+        buffered.mark(2);
+        boolean gzipped = Arrays.equals(buffered.readNBytes(2), new byte[] {0x1F, (byte) 0x8B});
+        buffered.reset();
+        BOMInputStream text = BOMInputStream.builder()
+                .setInputStream(gzipped ? new GZIPInputStream(buffered, 1 << 16) : buffered)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        this.charset = text.hasBOM() ? Charset.forName(text.getBOMCharsetName()) : defaultCharset;
+        this.reader = new BufferedReader(
+                new InputStreamReader(
+                        text,
+                        charset.newDecoder()
+                                .onMalformedInput(CodingErrorAction.REPLACE)
+                                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                                .replaceWith(INVALID_BYTES)),
+                1 << 16);
+        this.fileName = fileName;
+        this.format = format;
+        this.progress = progress;
+    }
+
+    /** Returns the next document, or null at the end. It skips blank lines, and reports invalid ones as rejected. */
+    @Nullable
+    SourceLine readDocument() throws IOException {
+        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+            String location = fileName + ":" + ++lineNumber;
+            // Concatenated files have a byte order mark at the start of inner lines.
+            String content = line.startsWith("\uFEFF") ? line.substring(1) : line;
+            String json = content.isBlank() ? null : convertLine(content, location);
+            if (json != null) {
+                return new SourceLine(location, json);
+            }
+        }
+        return null;
+    }
+
+    private @Nullable String convertLine(String line, String location) throws IOException {
+        String stripped = line.strip();
+        if (!foundContent && format != LineFormat.TEXT) {
+            checkFirstLine(stripped);
+        }
+        foundContent = true;
+        if (line.contains(INVALID_BYTES)) {
+            progress.rejectLine(
+                    location, "the line is not valid " + charset + "; name the file's encoding with --encoding");
+            return null;
+        }
+        if (format == LineFormat.NDJSON || (format == LineFormat.AUTO && stripped.startsWith("{"))) {
+            String syntaxError = findSyntaxError(stripped);
+            if (syntaxError == null) {
+                return stripped;
+            }
+            if (format == LineFormat.NDJSON) {
+                progress.rejectLine(location, "invalid JSON: " + syntaxError);
+                return null;
+            }
+            progress.printNotice(location, "stored as plain text, because it is invalid JSON: " + syntaxError);
+        }
+        ObjectNode document = Json.MAPPER
+                .createObjectNode()
+                .put("@timestamp", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
+                .put("message", line);
+        document.putObject("log").put("line", lineNumber).putObject("file").put("path", fileName);
+        return document.toString();
+    }
+
+    private static void checkFirstLine(String line) throws IOException {
+        if (MULTILINE_JSON_START.matcher(line).matches()) {
+            throw new IOException(
+                    "it is a JSON array or indented JSON, not one object per line; convert it with jq -c, or pass --format text");
+        }
+        if (line.indexOf(0) >= 0) {
+            throw new IOException(
+                    "it has NUL bytes, so it is binary or UTF-16 without a byte order mark; pass --encoding or --format text");
+        }
+    }
+
+    private static @Nullable String findSyntaxError(String line) throws IOException {
+        try (JsonParser parser = Json.MAPPER.createParser(line)) {
+            parser.nextToken();
+            return line.startsWith("{") && parser.skipChildren().nextToken() == null
+                    ? null
+                    : "expected exactly one object";
+        } catch (JsonProcessingException e) {
+            return e.getOriginalMessage();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.seqstore.cli.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.cli.ingest.LogFileReader.LineFormat;
+import io.seqstore.common.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+
+class LogFileReaderTest {
+    private final IngestProgress progress = new IngestProgress();
+
+    private List<String> readDocuments(byte[] content, LineFormat format) throws IOException {
+        LogFileReader reader = new LogFileReader(new ByteArrayInputStream(content), "app.log", UTF_8, format, progress);
+        List<String> documents = new ArrayList<>();
+        for (var line = reader.readDocument(); line != null; line = reader.readDocument()) {
+            documents.add(line.json());
+        }
+        return documents;
+    }
+
+    @Test
+    void savedVariantsGiveTheSameDocuments() throws IOException {
+        String text = "\uFEFF{\"a\":\"é\"}\r\n\r\n  \r\n\uFEFF{\"b\":2}";
+        ByteArrayOutputStream gzipped = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(gzipped)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        for (byte[] content :
+                List.of(text.getBytes(UTF_8), text.getBytes(StandardCharsets.UTF_16LE), gzipped.toByteArray())) {
+            assertThat(readDocuments(content, LineFormat.AUTO)).containsExactly("{\"a\":\"é\"}", "{\"b\":2}");
+        }
+    }
+
+    @Test
+    void otherLinesBecomeMessages() throws IOException {
+        List<String> documents = readDocuments("  at \"Main\"\n{\"truncated\":\n".getBytes(UTF_8), LineFormat.AUTO);
+        assertThat(Json.MAPPER.readTree(documents.toString()).findValuesAsText("message"))
+                .containsExactly("  at \"Main\"", "{\"truncated\":");
+    }
+
+    @Test
+    void invalidLinesAreRejectedAlone() throws IOException {
+        assertThat(readDocuments("{\"a\":\"é\"}\ntext\n{}\n".getBytes(StandardCharsets.ISO_8859_1), LineFormat.NDJSON))
+                .containsExactly("{}");
+        assertThat(progress.rejectedCount.sum()).isEqualTo(2);
+    }
+
+    @Test
+    void indentedJsonAndArraysAreRefused() {
+        for (String text : List.of("{\n \"a\": 1\n}", "[{\"a\":1}]", "[\n{\"a\":1}\n]")) {
+            assertThatThrownBy(() -> readDocuments(text.getBytes(UTF_8), LineFormat.AUTO))
+                    .hasMessageContaining("one object per line");
+        }
+    }
+}

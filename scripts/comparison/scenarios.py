@@ -1,0 +1,191 @@
+"""The measurements. Each takes a started cluster and returns a report."""
+
+import csv
+import dataclasses
+import json
+import signal
+import statistics
+import subprocess
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from comparison.clusters import NODE_INDEXES, SEQSTORE, Cluster, wait_until
+
+Report = dict[str, Any]
+
+# One node's share of 1.5M writes/s on 400 nodes with 3 copies, and two minutes of that.
+NODE_DOCUMENTS_PER_SECOND = 11_250
+MISSED_OPERATION_COUNT = 1_350_000
+
+
+@dataclasses.dataclass
+class Run:
+    cluster: Cluster
+    warmup_seconds: int
+    duration_seconds: int
+    extra_options: list[str]
+    timeline_file: Path
+    benches: list[subprocess.Popen[str]] = dataclasses.field(default_factory=list)
+
+    def start_bench(self, options: str, excluded_node: int | None = None) -> subprocess.Popen[str]:
+        urls = ",".join(self.cluster.get_url(index) for index in NODE_INDEXES if index != excluded_node)
+        command = [
+            *("taskset", "--cpu-list", self.cluster.resources.client_cpus, str(SEQSTORE), "bench", "--json"),
+            *(f"--url={urls}", f"--warmup={self.warmup_seconds}", f"--duration={self.duration_seconds}"),
+            *self.cluster.bench_options,
+            *options.split(),
+            *self.extra_options,
+        ]
+        self.benches.append(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        return self.benches[-1]
+
+    def start_recorded_bench(self, options: str, excluded_node: int, steady_seconds: int) -> subprocess.Popen[str]:
+        """Return once the measurement has run for steady_seconds."""
+        self.timeline_file.unlink(missing_ok=True)
+        bench = self.start_bench(f"{options} --timeline={self.timeline_file}", excluded_node)
+        wait_until(lambda: bench.poll() is not None or len(self.read_timeline()) >= steady_seconds, "steady load")
+        return bench
+
+    def read_timeline(self) -> list[dict[str, str]]:
+        return list(csv.DictReader(self.timeline_file.read_text().splitlines()))
+
+    def get_p99_values(self, start_time: float, end_time: float) -> list[float]:
+        """Return the p99 of each second of the timeline that ends in the interval."""
+        return [float(row["p99_ms"]) for row in self.read_timeline() if start_time < int(row["epoch_millis"]) / 1000 <= end_time]
+
+
+def wait_for_report(bench: subprocess.Popen[str]) -> Report:
+    output = bench.communicate()[0]
+    if bench.returncode != 0:
+        raise RuntimeError(f"seqstore bench exited with status {bench.returncode}: {output}")
+    return json.loads(output)
+
+
+def measure_load(options: str, run: Run) -> Report:
+    return wait_for_report(run.start_bench(f"{options} --timeline={run.timeline_file}"))
+
+
+def measure_peak_rate(run: Run) -> int:
+    return measure_load("--duration=10", run)["documents_per_second"]
+
+
+def measure_relative_load(fraction_of_peak: float, writer_count: int, run: Run) -> Report:
+    peak_rate = measure_peak_rate(run)
+    return measure_load(f"--rate={fraction_of_peak * peak_rate} --writers={writer_count}", run) | {"peak_rate": peak_rate}
+
+
+def measure_stall(fault: signal.Signals, victim_is_leader: bool, run: Run) -> Report:
+    """Signal one node at 70% of the peak rate. Clients call the other two, and the slowest bulk is the stall."""
+    peak_rate = measure_peak_rate(run)
+    victim = (run.cluster.find_leader() + (0 if victim_is_leader else 1)) % 3
+    bench = run.start_recorded_bench(f"--rate={0.7 * peak_rate} --writers=128 --warmup=3 --duration=15", victim, 5)
+    run.cluster.processes[victim].send_signal(fault)
+    report = wait_for_report(bench)
+    return report | {"peak_rate": peak_rate, "stall_ms": report["latency_ms"]["max"]}
+
+
+def measure_catch_up(run: Run) -> Report:
+    """Kill a node until it has missed MISSED_OPERATION_COUNT operations, and restart it while ingest continues."""
+    cluster = run.cluster
+    leader = cluster.find_leader()
+    victim = (leader + 1) % 3
+    duration_seconds = 10 + MISSED_OPERATION_COUNT // NODE_DOCUMENTS_PER_SECOND + 2 * run.duration_seconds
+    bench = run.start_recorded_bench(f"--rate={NODE_DOCUMENTS_PER_SECOND} --shards=45 --duration={duration_seconds}", victim, 10)
+    kill_time, kill_row = time.time(), len(run.read_timeline())
+    cluster.processes[victim].kill()
+    cluster.processes[victim].wait()
+    wait_until(lambda: sum(int(row["documents"]) for row in run.read_timeline()[kill_row:]) >= MISSED_OPERATION_COUNT, "the missed operations")
+
+    launch_time = time.time()
+    cluster.launch_node(victim)
+    wait_until(lambda: cluster.get_health(leader)["number_of_data_nodes"] == 3, "the node to join")
+    join_time = time.time()
+    wait_until(lambda: cluster.get_health(leader)["status"] == "green", "green health")
+    green_time = time.time()
+    count_path = f"/bench-*/_count?q=message:failed&preference=_only_nodes:node-{victim}"
+    wait_until(lambda: cluster.get_json(victim, count_path)["count"], "a search on the restarted node")
+    search_time = time.time()
+    recoveries = [row for row in cluster.get_json(leader, "/_cat/recovery?format=json&bytes=b") if row["target_node"] == f"node-{victim}"]
+
+    report = wait_for_report(bench)
+    report.pop("cpu_micros_per_document", None)
+    return report | {
+        "join_to_in_sync_seconds": round(green_time - join_time, 2),
+        "join_to_search_ready_seconds": round(search_time - join_time, 2),
+        "operations_replayed": sum(int(row["translog_ops_recovered"]) for row in recoveries),
+        "file_bytes": sum(int(row["bytes_recovered"]) for row in recoveries),
+        "steady_p99_ms": round(statistics.mean(run.get_p99_values(0, kill_time)), 2),
+        "catch_up_p99_ms": round(statistics.mean(run.get_p99_values(join_time, green_time + 1)), 2),
+        "events": {"kill": kill_time, "launch": launch_time, "join": join_time, "in_sync": green_time},
+    }
+
+
+def measure_restart(run: Run) -> Report:
+    """Read the resident memory of an idle node, then time its restart."""
+    cluster = run.cluster
+    time.sleep(10)
+    resident_mebibytes = statistics.median(cluster.get_resident_mebibytes(index) for index in NODE_INDEXES)
+    cluster.processes[0].terminate()
+    cluster.processes[0].wait()
+    launch_time = time.monotonic()
+    cluster.launch_node(0)
+    cluster.wait_for_http(0)
+    return {"start_seconds": round(time.monotonic() - launch_time, 2), "idle_resident_mib": resident_mebibytes}
+
+
+@dataclasses.dataclass(frozen=True)
+class Scenario:
+    measure: Callable[[Run], Report]
+    # Dotted paths into the report.
+    metrics: tuple[str, ...]
+    heap: str | None = None
+
+
+def define_load(options: str, *metrics: str) -> Scenario:
+    return Scenario(partial(measure_load, options), metrics or ("cpu_micros_per_document",))
+
+
+SEARCH_METRICS = [
+    f"search_{kind}_ms.{percentile}"
+    for kind in ("rare_term", "common_term", "phrase", "newest_500", "histogram", "terms")
+    for percentile in ("p50", "p99")
+]
+STALL_METRICS = ("stall_ms", "failed_documents")
+
+SCENARIOS: dict[str, Scenario] = {
+    "reference": define_load("", "cpu_micros_per_document", "documents_per_second", "disk_bytes_per_document"),
+    "45-copies": define_load("--shards=45"),
+    "one-shard": define_load("--shards=1 --writers=64", "cpu_micros_per_document", "documents_per_second"),
+    "many-indices": define_load("--indices=30 --shards=2"),
+    "dynamic-mapping": define_load("--mapping=dynamic"),
+    "client-ids": define_load("--client-ids"),
+    "not-indexed": define_load("--mapping=disabled"),
+    "small": define_load("--shape=small"),
+    "large": define_load("--shape=large --bulk-size=100"),
+    "wide": define_load("--shape=wide"),
+    "nested": define_load("--shape=nested"),
+    "unicode": define_load("--shape=unicode"),
+    "gzip": define_load("--gzip"),
+    "bulk-1": define_load("--bulk-size=1 --writers=64"),
+    "bulk-10": define_load("--bulk-size=10 --writers=64"),
+    "bulk-100": define_load("--bulk-size=100 --writers=64"),
+    "bulk-10000": define_load("--bulk-size=10000"),
+    "overwrite": define_load("--workload=overwrite --shards=1 --writers=64 --bulk-size=300", "documents_per_second"),
+    "put": define_load("--workload=put --writers=64", "documents_per_second"),
+    "get": define_load("--workload=get --writers=64", "documents_per_second"),
+    "fixed-rate": define_load("--rate=14000 --searches-per-second=24", "latency_ms.p99", *SEARCH_METRICS),
+    "70-percent": Scenario(partial(measure_relative_load, 0.7, 128), ("latency_ms.p99",)),
+    "overload": Scenario(partial(measure_relative_load, 5, 2000), ("documents_per_second", "peak_rate", "failed_documents")),
+    "sigterm": Scenario(partial(measure_stall, signal.SIGTERM, False), STALL_METRICS),
+    "sigterm-leader": Scenario(partial(measure_stall, signal.SIGTERM, True), STALL_METRICS),
+    "kill": Scenario(partial(measure_stall, signal.SIGKILL, False), STALL_METRICS),
+    "kill-leader": Scenario(partial(measure_stall, signal.SIGKILL, True), STALL_METRICS),
+    "pause": Scenario(partial(measure_stall, signal.SIGSTOP, False), STALL_METRICS),
+    "pause-leader": Scenario(partial(measure_stall, signal.SIGSTOP, True), STALL_METRICS),
+    "catch-up": Scenario(measure_catch_up, ("join_to_in_sync_seconds", "join_to_search_ready_seconds", "file_bytes", "steady_p99_ms", "catch_up_p99_ms")),
+    # A small heap, because OpenSearch makes its whole heap resident.
+    "restart": Scenario(measure_restart, ("start_seconds", "idle_resident_mib"), heap="512m"),
+}

@@ -65,9 +65,7 @@ public final class SearchField {
 
     /** Returns the term for {@code text} after the normalizer of a KEYWORD field, if it has one. */
     public BytesRef normalizeTerm(String text) {
-        return mapping.isLowercased()
-                ? Analyzers.getAnalyzer(Analyzers.STANDARD).normalize(indexedName, text)
-                : new BytesRef(text);
+        return mapping.normalizeTerm(text);
     }
 
     public Query newExistsQuery() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +119,11 @@ public record FieldMapping(
     /** Returns whether the field has the lowercase normalizer. */
     public boolean isLowercased() {
         return definition.path("normalizer").asText().equals("lowercase");
+    }
+
+    /** Returns the term for {@code text} after the field's normalizer, if it has one. */
+    public BytesRef normalizeTerm(String text) {
+        return isLowercased() ? Analyzers.getAnalyzer(Analyzers.STANDARD).normalize(name, text) : new BytesRef(text);
     }
 
     public boolean isCoercing() {

@@ -24,6 +24,9 @@ public final class Mapping {
                             + "date_detection numeric_detection dynamic_date_formats _meta _source _routing _data_stream_timestamp")
                     .split(" "));
 
+    /** The most components of a field's path. It keeps a rendered mapping within the JSON nesting limit. */
+    public static final int MAX_DEPTH = 100;
+
     public static final Mapping EMPTY = parse("{}");
 
     private final ObjectNode root;
@@ -134,6 +137,10 @@ public final class Mapping {
         return null;
     }
 
+    public static boolean exceedsMaxDepth(String path) {
+        return path.chars().filter(character -> character == '.').count() >= MAX_DEPTH;
+    }
+
     private static String getParentPath(String path) {
         return path.substring(0, Math.max(0, path.lastIndexOf('.')));
     }
@@ -142,6 +149,9 @@ public final class Mapping {
         ObjectMode mode = parseMode(object, inheritedMode);
         object.path("properties").forEachEntry((name, definition) -> {
             String path = prefix + name;
+            if (exceedsMaxDepth(path)) {
+                throw createError("field [" + path + "] is nested more than " + MAX_DEPTH + " levels deep");
+            }
             if (MappingMerger.isObjectDefinition(definition)) {
                 validateParameters(definition, OBJECT_PARAMETERS, "object [" + path + "]");
                 objectModes.put(path, addObject(path + ".", definition, mode));

@@ -46,6 +46,9 @@ enum MappingMerger {
 
     void mergeProperty(ObjectNode parent, String name, JsonNode definition) {
         requireObject(name, definition);
+        if (Mapping.exceedsMaxDepth(name)) {
+            throw Mapping.createError("a field name has more than " + Mapping.MAX_DEPTH + " components");
+        }
         int dotIndex = name.indexOf('.');
         if (dotIndex >= 0) {
             ObjectNode wrapper = parent.objectNode();

@@ -1,0 +1,26 @@
+package io.seqstore.search.index.document;
+
+import io.seqstore.search.mapping.FieldMapping;
+import java.util.function.LongConsumer;
+
+/** Receives the values of consecutive documents. Values belong to the current document until {@link #finishDocument}. */
+public interface DocumentSink {
+    /** The readable bytes after every value, which let consumers load whole words without a tail loop. */
+    int PADDING_BYTES = 16;
+
+    /** Receives the values of a TEXT, KEYWORD or IP field. */
+    interface BytesConsumer {
+        /** The array has {@link #PADDING_BYTES} after the value, and is valid only during the call. */
+        void accept(byte[] bytes, int offset, int length);
+    }
+
+    /** Returns the consumer of a numeric field's encoded values. */
+    LongConsumer getLongConsumer(FieldMapping field);
+
+    BytesConsumer getBytesConsumer(FieldMapping field);
+
+    void finishDocument();
+
+    /** Deletes the document that the operation with {@code seqNo} wrote, if the index has it. */
+    void deleteDocument(long seqNo);
+}

@@ -1,0 +1,51 @@
+package io.seqstore.search.index.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** A reusable JSON value other than an object or array. Its text is unescaped UTF-8, followed by padding. */
+final class JsonScalar {
+    enum ScalarType {
+        STRING,
+        /** A number whose exact value is in {@link #longValue}. */
+        INTEGER,
+        /** Any other number. */
+        DECIMAL,
+        BOOLEAN,
+        NULL
+    }
+
+    ScalarType type = ScalarType.NULL;
+    byte[] bytes = new byte[0];
+    int offset;
+    int length;
+    long longValue;
+
+    static JsonScalar ofString(String text) {
+        return ofBytes(text.getBytes(UTF_8));
+    }
+
+    static JsonScalar ofBytes(byte[] bytes) {
+        JsonScalar scalar = new JsonScalar();
+        scalar.setValue(
+                ScalarType.STRING, Arrays.copyOf(bytes, bytes.length + DocumentSink.PADDING_BYTES), 0, bytes.length);
+        return scalar;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The comparisons avoid most garbage collector write barriers.
+    void setValue(ScalarType type, byte[] bytes, int offset, int length) {
+        if (this.type != type) {
+            this.type = type;
+        }
+        if (this.bytes != bytes) {
+            this.bytes = bytes;
+        }
+        this.offset = offset;
+        this.length = length;
+    }
+
+    String getText() {
+        return new String(bytes, offset, length, UTF_8);
+    }
+}

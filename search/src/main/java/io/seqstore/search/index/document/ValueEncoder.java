@@ -1,0 +1,163 @@
+package io.seqstore.search.index.document;
+
+import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
+import io.seqstore.search.index.document.JsonScalar.ScalarType;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.IpAddresses;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.function.LongConsumer;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+
+/** Converts JSON values to the encoding of one field, with Elasticsearch's coercions, and passes them to the sink. */
+final class ValueEncoder {
+    private static final int MAX_NUMBER_LENGTH = 1000;
+
+    final FieldMapping field;
+    final ValueEncoder[] multiFields;
+
+    private final FieldKind kind;
+    private final LongConsumer longs;
+    private final BytesConsumer strings;
+    private final boolean coercing;
+    private final boolean truncating;
+    private final boolean lowercased;
+    private final boolean isoTimestamps;
+    private final int ignoreAbove;
+    private final long minimum;
+    private final long maximum;
+    private final IsoTimestampParser timestampParser = new IsoTimestampParser();
+
+    /** An integer field drops a fraction only if it is {@code explicit}; a dynamic one gets a float variant. */
+    ValueEncoder(FieldMapping field, boolean explicit, DocumentSink sink) {
+        this.field = field;
+        kind = field.isSearchable() ? field.kind() : FieldKind.UNINDEXED;
+        longs = kind.isNumeric() ? sink.getLongConsumer(field) : _ -> {};
+        strings = kind.isNumeric() || kind == FieldKind.UNINDEXED ? (_, _, _) -> {} : sink.getBytesConsumer(field);
+        coercing = field.isCoercing();
+        truncating = coercing && explicit;
+        lowercased = field.isLowercased();
+        isoTimestamps = field.dateFormat().prefersIsoTimestamps();
+        ignoreAbove = Math.min(field.getIgnoreAbove(), IndexWriter.MAX_TERM_LENGTH);
+        maximum = switch (field.typeName()) {
+            case "integer" -> Integer.MAX_VALUE;
+            case "short" -> Short.MAX_VALUE;
+            case "byte" -> Byte.MAX_VALUE;
+            default -> Long.MAX_VALUE;
+        };
+        minimum = field.typeName().equals("unsigned_long") ? 0 : -maximum - 1;
+        multiFields = field.multiFields().stream()
+                .map(multiField -> new ValueEncoder(multiField, true, sink))
+                .toArray(ValueEncoder[]::new);
+    }
+
+    /** Returns false, and passes nothing to the sink, if the field cannot hold {@code value}. */
+    boolean encodeValue(JsonScalar value) {
+        if (value.type == ScalarType.NULL) {
+            String nullValue = field.getNullValue();
+            return nullValue == null || encodeValue(JsonScalar.ofString(nullValue));
+        }
+        return switch (kind) {
+            case TEXT -> {
+                strings.accept(value.bytes, value.offset, value.length);
+                yield true;
+            }
+            case KEYWORD -> encodeKeyword(value);
+            case IP -> encodeAddress(value);
+            case LONG -> value.type == ScalarType.INTEGER ? encodeInteger(value.longValue) : encodeNumber(value);
+            case DOUBLE, FLOAT -> encodeNumber(value);
+            case DATE, DATE_NANOS -> encodeDate(value);
+            case BOOLEAN -> encodeBoolean(value);
+            case UNINDEXED -> true;
+        };
+    }
+
+    private boolean encodeKeyword(JsonScalar value) {
+        if (value.length > ignoreAbove
+                && (value.length > 3 * ignoreAbove || value.getText().length() > ignoreAbove)) {
+            return false;
+        }
+        JsonScalar term = lowercased
+                ? JsonScalar.ofBytes(BytesRef.deepCopyOf(field.normalizeTerm(value.getText())).bytes)
+                : value;
+        if (term.length > IndexWriter.MAX_TERM_LENGTH) {
+            return false;
+        }
+        strings.accept(term.bytes, term.offset, term.length);
+        return true;
+    }
+
+    private boolean encodeAddress(JsonScalar value) {
+        try {
+            JsonScalar address = JsonScalar.ofBytes(IpAddresses.encodeAddress(value.getText()).bytes);
+            strings.accept(address.bytes, 0, address.length);
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    private boolean encodeInteger(long value) {
+        if (value < minimum || value > maximum) {
+            return false;
+        }
+        longs.accept(value);
+        return true;
+    }
+
+    private boolean encodeNumber(JsonScalar value) {
+        if (value.type == ScalarType.STRING && (!coercing || value.length == 0)) {
+            return coercing; // An empty string counts as null.
+        }
+        double number = field.roundValue(Digits.parseDouble(value));
+        if (!Double.isFinite(number)) {
+            return false;
+        }
+        if (kind != FieldKind.LONG) {
+            longs.accept(NumericUtils.doubleToSortableLong(number));
+            return true;
+        }
+        if (Math.abs(number) < 0x1p52) {
+            return (truncating || number == Math.rint(number)) && encodeInteger((long) number);
+        }
+        if (Math.abs(number) > 0x1p63 || value.length > MAX_NUMBER_LENGTH) {
+            return false;
+        }
+        BigInteger exact = new BigDecimal(value.getText()).toBigInteger();
+        return exact.bitLength() < Long.SIZE && encodeInteger(exact.longValue());
+    }
+
+    private boolean encodeDate(JsonScalar value) {
+        if (isoTimestamps && timestampParser.parseTimestamp(value)) {
+            return encodeInstant(timestampParser.epochSecond, timestampParser.nanosecond);
+        }
+        Instant instant = field.dateFormat().tryParse(value.getText(), ZoneOffset.UTC, false);
+        return instant != null && encodeInstant(instant.getEpochSecond(), instant.getNano());
+    }
+
+    private boolean encodeInstant(long epochSecond, int nanosecond) {
+        if (kind == FieldKind.DATE) {
+            return Math.abs(epochSecond) < Long.MAX_VALUE / 1000
+                    && encodeInteger(epochSecond * 1000 + nanosecond / 1_000_000);
+        }
+        return epochSecond >= 0
+                && epochSecond < Long.MAX_VALUE / 1_000_000_000
+                && encodeInteger(epochSecond * 1_000_000_000 + nanosecond);
+    }
+
+    private boolean encodeBoolean(JsonScalar value) {
+        if (value.type == ScalarType.BOOLEAN) {
+            return encodeInteger(value.bytes[value.offset] == 't' ? 1 : 0);
+        }
+        return switch (value.getText()) {
+            case "true" -> encodeInteger(1);
+            case "false", "" -> encodeInteger(0);
+            default -> false;
+        };
+    }
+}

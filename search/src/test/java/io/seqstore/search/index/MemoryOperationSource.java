@@ -1,0 +1,110 @@
+package io.seqstore.search.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.search.mapping.Mapping;
+import java.io.Closeable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A shard's history in memory, without gaps. */
+public final class MemoryOperationSource implements OperationSource {
+    private static final int MAX_BATCH_OPERATIONS = 500;
+
+    private record Entry(Operation operation, String source, int mappingVersion) {}
+
+    private final List<Mapping> mappings = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<String, Long> liveSeqNos = new HashMap<>();
+
+    public MemoryOperationSource(String mappingJson) {
+        addMapping(Mapping.parse(mappingJson));
+    }
+
+    public void addMapping(Mapping mapping) {
+        mappings.add(mapping);
+    }
+
+    /** Appends an index operation, or a delete if {@code source} is null, and returns its sequence number. */
+    public long appendOperation(String id, String source) {
+        long seqNo = entries.size();
+        Long previousSeqNo = source == null ? liveSeqNos.remove(id) : liveSeqNos.put(id, seqNo);
+        OperationType type = source == null ? OperationType.DELETE : OperationType.INDEX;
+        Operation operation = new Operation(
+                seqNo,
+                type,
+                id,
+                null,
+                1,
+                previousSeqNo == null ? Operation.NO_SEQ_NO : previousSeqNo,
+                new RequestId(0, 0),
+                0);
+        entries.add(new Entry(operation, source == null ? "" : source, mappings.size() - 1));
+        return seqNo;
+    }
+
+    public long getMaxSeqNo() {
+        return entries.size() - 1L;
+    }
+
+    public String getSource(long seqNo) {
+        return entries.get((int) seqNo).source;
+    }
+
+    public String getId(long seqNo) {
+        return entries.get((int) seqNo).operation.getId();
+    }
+
+    @Override
+    public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
+        if (fromSeqNo >= entries.size()) {
+            return List.of();
+        }
+        int mappingVersion = entries.get((int) fromSeqNo).mappingVersion;
+        BatchBuilder builder = new BatchBuilder(1, mappingVersion);
+        for (Entry entry : entries.subList((int) fromSeqNo, entries.size())) {
+            if (entry.mappingVersion != mappingVersion || builder.getOperationCount() == MAX_BATCH_OPERATIONS) {
+                break;
+            }
+            byte[] bytes = entry.source.getBytes(UTF_8);
+            builder.addOperation(entry.operation, builder.addSource(bytes, 0, bytes.length));
+        }
+        return List.of(builder.build());
+    }
+
+    @Override
+    public long findSeqNo(String id, long maxSeqNo) {
+        long seqNo = maxSeqNo;
+        while (seqNo >= 0 && !getId(seqNo).equals(id)) {
+            seqNo--;
+        }
+        return seqNo;
+    }
+
+    @Override
+    public Closeable retainHistory(long seqNo) {
+        return () -> {};
+    }
+
+    @Override
+    public Mapping getMapping(long mappingVersion) {
+        return mappings.get((int) mappingVersion);
+    }
+
+    @Override
+    public Mapping getLatestMapping() {
+        return mappings.getLast();
+    }
+
+    @Override
+    public int getFieldLimit() {
+        return 1000;
+    }
+}

@@ -1,0 +1,52 @@
+package io.seqstore.search.index;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** The production index of one shard, over a history in memory. */
+public final class TestIndex implements AutoCloseable {
+    private final MemoryOperationSource history;
+    private final ShardIndex index;
+
+    public TestIndex(Path directory, String mappingJson) throws IOException {
+        history = new MemoryOperationSource(mappingJson);
+        index = new ShardIndex(directory, history, 16 << 20);
+    }
+
+    /** Adds or replaces a document and returns the operation's sequence number. */
+    public long index(String id, String json) {
+        return history.appendOperation(id, json);
+    }
+
+    public long delete(String id) {
+        return history.appendOperation(id, null);
+    }
+
+    public MemoryOperationSource getHistory() {
+        return history;
+    }
+
+    public String getSource(long seqNo) {
+        return history.getSource(seqNo);
+    }
+
+    public String getId(long seqNo) {
+        return history.getId(seqNo);
+    }
+
+    /** Indexes the new operations as one segment and returns a view, which the caller must close. */
+    public SearchView acquireView() {
+        try {
+            index.indexOperations(history.getMaxSeqNo());
+            return index.acquireView();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        index.close();
+    }
+}

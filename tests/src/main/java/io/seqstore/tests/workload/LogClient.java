@@ -1,0 +1,101 @@
+package io.seqstore.tests.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.history.Event;
+import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.history.Version;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.workload.Recorder.Exchange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Appends log documents as shippers do, and reads them back. Each method returns whether it was answered. */
+final class LogClient {
+    private final Recorder recorder;
+    private final CopyLocations locations;
+    private final Progress progress;
+    private final String index;
+    private final List<Version> sampledVersions = Collections.synchronizedList(new ArrayList<>());
+
+    LogClient(Recorder recorder, CopyLocations locations, Progress progress) {
+        this.recorder = recorder;
+        this.locations = locations;
+        this.progress = progress;
+        this.index = recorder.getHeader().logIndex();
+    }
+
+    /** Uses generated ids, or client ids with one retry on {@code retryClient}, where 409 means "already stored". */
+    boolean writeBulk(JsonClient client, JsonClient retryClient, int maxBulkSize) {
+        int size = 1 + ThreadLocalRandom.current().nextInt(maxBulkSize);
+        boolean clientIds = ThreadLocalRandom.current().nextInt(3) == 0;
+        long firstValue = recorder.reserveValues(size);
+        StringBuilder body = new StringBuilder();
+        for (long value = firstValue; value < firstValue + size; value++) {
+            body.append(clientIds ? "{\"create\":{\"_id\":\"log-" + value + "\"}}\n" : "{\"index\":{}}\n");
+            body.append(Documents.formatSource(value, firstValue)).append('\n');
+        }
+        Event.Bulk bulk = sendBulk(client, body.toString(), firstValue, size);
+        boolean acknowledged = bulk.acknowledgedVersions().size() == size;
+        progress.reportAttempt(
+                clientIds ? "bulk with client ids" : "bulk with generated ids", bulk.call(), acknowledged);
+        if (clientIds && bulk.outcomes().contains(Outcome.UNKNOWN)) {
+            sendBulk(retryClient, body.toString(), firstValue, size);
+        }
+        return acknowledged;
+    }
+
+    private Event.Bulk sendBulk(JsonClient client, String body, long firstValue, int size) {
+        Exchange exchange = recorder.sendRequest(client, "POST", "/" + index + "/_bulk", body);
+        List<Outcome> outcomes = new ArrayList<>();
+        List<Version> versions = new ArrayList<>();
+        if (exchange.status() == 200) {
+            for (int itemIndex = 0; itemIndex < size; itemIndex++) {
+                JsonNode item = exchange.body()
+                        .required("items")
+                        .required(itemIndex)
+                        .elements()
+                        .next();
+                outcomes.add(recorder.classifyResponse(
+                        exchange.call(), item.required("status").asInt(), item));
+                if (outcomes.getLast().isAcknowledged()) {
+                    versions.add(Documents.parseVersion(item, firstValue + itemIndex, firstValue + itemIndex));
+                }
+            }
+        } else {
+            outcomes.addAll(Collections.nCopies(
+                    size, recorder.classifyResponse(exchange.call(), exchange.status(), exchange.body())));
+        }
+        Event.Bulk bulk = new Event.Bulk(exchange.call(), firstValue, outcomes, versions);
+        recorder.recordEvent(bulk);
+        if (!versions.isEmpty()) {
+            sampledVersions.add(versions.get(ThreadLocalRandom.current().nextInt(versions.size())));
+        }
+        return bulk;
+    }
+
+    /** Gets a document of the latest bulk or of a random one. */
+    boolean readDocument(JsonClient client, boolean preferLocal) {
+        int sampleCount = sampledVersions.size();
+        if (sampleCount == 0) {
+            return false;
+        }
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        Version expected = sampledVersions.get(random.nextBoolean() ? sampleCount - 1 : random.nextInt(sampleCount));
+        Exchange exchange = recorder.sendRequest(
+                client, "GET", locations.formatPinnedGetPath(index, expected.id(), client, preferLocal), null);
+        boolean answered = recorder.classifyResponse(exchange.call(), exchange.status(), exchange.body())
+                .isAnswer();
+        if (answered) {
+            recorder.recordEvent(
+                    new Event.LogGet(exchange.call(), expected, Documents.parseGetResult(exchange.body())));
+        }
+        return answered;
+    }
+
+    /** Returns a value of the latest acknowledged bulk. */
+    long getLatestValue() {
+        return sampledVersions.isEmpty() ? 0 : sampledVersions.getLast().value();
+    }
+}

@@ -1,0 +1,112 @@
+package io.seqstore.tests.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.seqstore.common.Json;
+import io.seqstore.tests.history.Event;
+import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Times requests, classifies their responses and writes the history file. Thread-safe. */
+final class Recorder implements AutoCloseable {
+    private static final int NOT_SENT = -1;
+    private static final int NO_RESPONSE = 0;
+
+    private final Event.Header header;
+    private final SequenceWriter writer;
+    private final long originNanos = System.nanoTime();
+    private final AtomicLong nextValue = new AtomicLong();
+    private final Set<String> notedErrors = ConcurrentHashMap.newKeySet();
+
+    record Exchange(Event.Call call, int status, JsonNode body) {}
+
+    Recorder(Path historyFile, Event.Header header) throws IOException {
+        this.header = header;
+        writer = Json.MAPPER.writerFor(Event.class).withRootValueSeparator("\n").writeValues(historyFile.toFile());
+        recordEvent(header);
+    }
+
+    Event.Header getHeader() {
+        return header;
+    }
+
+    /** Returns the first of {@code count} consecutive values that no other request item has. */
+    long reserveValues(int count) {
+        return nextValue.getAndAdd(count);
+    }
+
+    long getTimeNanos() {
+        return System.nanoTime() - originNanos;
+    }
+
+    Exchange sendRequest(JsonClient client, String method, String path, @Nullable Object body) {
+        long startNanos = getTimeNanos();
+        int status;
+        JsonNode responseBody = MissingNode.getInstance();
+        try {
+            JsonResponse response = client.send(method, path, body);
+            status = response.status();
+            responseBody = response.getJson();
+        } catch (UncheckedIOException exception) {
+            status = exception.getCause() instanceof ConnectException ? NOT_SENT : NO_RESPONSE;
+        }
+        return new Exchange(
+                new Event.Call(startNanos, getTimeNanos(), client.getBaseUrl() + path), status, responseBody);
+    }
+
+    /** Classifies a response to a document request, or one item of a bulk response. */
+    Outcome classifyResponse(Event.Call call, int status, JsonNode body) {
+        String errorType = body.path("error").path("type").asText();
+        if (status == 200 || status == 201) {
+            return switch (body.path("result").asText()) {
+                case "created" -> Outcome.CREATED;
+                case "updated" -> Outcome.UPDATED;
+                case "deleted" -> Outcome.DELETED;
+                default -> Outcome.FOUND;
+            };
+        }
+        if (status == 409) {
+            return Outcome.CONFLICT;
+        }
+        if (status == 404 && (errorType.isEmpty() || errorType.equals("document_missing_exception"))) {
+            return Outcome.NOT_FOUND;
+        }
+        recordFailure(new Exchange(call, status, body));
+        return status == 429 || status == NOT_SENT ? Outcome.REJECTED : Outcome.UNKNOWN;
+    }
+
+    /** All requests are valid and their indices exist, so a 4xx status other than 429 is a wrong answer. */
+    void recordFailure(Exchange exchange) {
+        int status = exchange.status;
+        if (status / 100 == 4 && status != 429) {
+            recordEvent(new Event.InvalidResponse(exchange.toString()));
+        } else if (status >= 429
+                && notedErrors.add(status
+                        + exchange.body.path("error").path("reason").asText().replaceAll("\\[.*?]|\\d+", ""))) {
+            recordEvent(new Event.Note(getTimeNanos(), "first error of its kind: " + exchange));
+        }
+    }
+
+    synchronized void recordEvent(Event event) {
+        try {
+            writer.write(event);
+        } catch (IOException exception) {
+            throw new AssertionError("cannot write the history file", exception);
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        writer.close();
+    }
+}

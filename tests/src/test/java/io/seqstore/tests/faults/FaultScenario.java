@@ -1,0 +1,349 @@
+package io.seqstore.tests.faults;
+
+import static io.seqstore.tests.Polling.retryUntilSuccess;
+import static io.seqstore.tests.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.cli.cluster.LocalNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.checker.HistoryChecker;
+import io.seqstore.tests.checker.Violations;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.history.History;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.injection.FaultAgent;
+import io.seqstore.tests.injection.ProxyNetwork;
+import io.seqstore.tests.workload.FinalReader;
+import io.seqstore.tests.workload.Workload;
+import io.seqstore.tests.workload.WorkloadOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+
+/**
+ * A cluster behind a {@link ProxyNetwork}, with a {@link FaultAgent} in each node and a recorded workload. The history
+ * and the list of faults, {@code faults.log}, stay beside the node logs; the history is deleted if it passes.
+ */
+final class FaultScenario implements AutoCloseable {
+    static final String LOGS = "check-logs";
+    static final String REGISTERS = "check-registers";
+
+    /** {@code -Dfaults.rounds=N} repeats each test's faults, and enables the variants that CI omits. */
+    static final int ROUND_COUNT = Integer.getInteger("faults.rounds", 1);
+
+    /** Longer than the controller waits for absent in-sync copies before it promotes a restarted one. */
+    static final long PROMOTION_WAIT_MILLIS = 8_000;
+
+    /** Far above the expected failover time, so that only a stall fails on a busy machine. */
+    private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(60);
+
+    final TestCluster cluster;
+
+    private final Path directory = Files.createTempDirectory("seqstore-faults-");
+    private final ProxyNetwork network;
+    private final Path historyFile;
+    private Workload workload;
+
+    private FaultScenario(TestCluster.Builder builder) throws IOException {
+        FaultAgent.writeJar(directory.resolve("agent.jar"));
+        cluster = builder.withSetting("network.publish_host", "{node}" + ProxyNetwork.HOST_SUFFIX)
+                .withJvmOption("-Djdk.net.hosts.file=" + directory.resolve("{node}.hosts"))
+                .withJvmOption("-javaagent:" + directory.resolve("agent.jar") + "=" + getFaultFile("{node}"))
+                .create();
+        network = new ProxyNetwork(cluster.getNodes(), directory);
+        historyFile = cluster.getOutputDirectory().resolve("history.ndjson");
+    }
+
+    /** Three nodes, each both a controller and a data node. */
+    static FaultScenario start() throws Exception {
+        return start(TestCluster.builder(3), new WorkloadOptions());
+    }
+
+    /** Three data nodes and three controllers, so that the quorum survives the loss of data nodes. */
+    static FaultScenario startWithDedicatedControllers() throws Exception {
+        return start(TestCluster.builder(3).withDedicatedControllers(), new WorkloadOptions());
+    }
+
+    static FaultScenario start(TestCluster.Builder builder, WorkloadOptions options) throws Exception {
+        FaultScenario scenario = new FaultScenario(builder);
+        try {
+            scenario.cluster.startAllNodes();
+            scenario.workload = new Workload(scenario.getUrls(), options, scenario.historyFile);
+            scenario.waitForWrites();
+        } catch (Exception | AssertionError failure) {
+            scenario.close();
+            throw failure;
+        }
+        return scenario;
+    }
+
+    void logStep(String text) throws IOException {
+        workload.recordNote(text);
+        Files.writeString(
+                historyFile.resolveSibling("faults.log"),
+                Instant.now() + " " + text + "\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND);
+    }
+
+    /** Lets the workload run for this long, whether or not it is being answered. */
+    void runWorkload(long millis) {
+        Polling.sleepMillis(millis);
+    }
+
+    /** Waits until every shard acknowledges new writes. */
+    void waitForWrites() throws IOException {
+        workload.waitForWrites(AVAILABILITY_TIMEOUT);
+        logStep("every shard acknowledges writes");
+    }
+
+    /** Fails if a write that is sent from now on is acknowledged within {@code millis}. */
+    void assertWritesRefused(long millis) throws IOException {
+        logStep("expect no acknowledgment for " + millis + " ms");
+        long startNanos = workload.getTimeNanos();
+        for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 250) {
+            workload.sendExtraWrites();
+            runWorkload(250);
+        }
+        assertThat(workload.findWriteKindsAcknowledgedSince(startNanos))
+                .as("acknowledged writes")
+                .isEmpty();
+    }
+
+    /** Sends new reads to a node whose regular clients may all be waiting for responses. */
+    void sendExtraReads(String name) {
+        workload.sendExtraReads(cluster.getNode(name).getHttpUrl());
+        runWorkload(300);
+    }
+
+    /** Applies a fault at once if the node runs, and otherwise from its next start. */
+    void injectFault(Fault fault, String... names) throws IOException {
+        logStep("inject " + fault + " on " + List.of(names));
+        for (String name : names) {
+            FaultAgent.writeFault(getFaultFile(name), fault);
+        }
+        for (String name : names) {
+            waitUntil(name + " applies " + fault, () -> !cluster.isRunning(name) || !Files.exists(getFaultFile(name)));
+        }
+    }
+
+    long countTriggeredFaults(String name) {
+        try {
+            return cluster.readLog(name)
+                    .lines()
+                    .filter(line -> line.contains(Fault.TRIGGERED_MESSAGE))
+                    .count();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Injects a fault that depends on an event, and waits for that event. */
+    void triggerFault(Fault fault, String name) throws IOException {
+        triggerFault(fault, name, () -> {});
+    }
+
+    /** Also repeats {@code cause} until the event occurs. */
+    void triggerFault(Fault fault, String name, Runnable cause) throws IOException {
+        long previousCount = countTriggeredFaults(name);
+        injectFault(fault, name);
+        waitUntil(fault + " triggers on " + name, () -> {
+            cause.run();
+            return countTriggeredFaults(name) > previousCount;
+        });
+    }
+
+    /** Asks the node to flush and compact both indices on all copies, which may fail during a fault. */
+    void requestCompaction(String name) {
+        JsonClient client = cluster.getClient(name).withTimeout(Duration.ofSeconds(3));
+        try {
+            for (String action : List.of("_flush", "_forcemerge")) {
+                workload.recordNote(action + " returned "
+                        + client.post("/" + LOGS + "," + REGISTERS + "/" + action)
+                                .text());
+            }
+        } catch (UncheckedIOException exception) {
+            workload.recordNote(exception.getMessage());
+        }
+    }
+
+    void stopNode(String name) throws Exception {
+        logStep("stop " + name);
+        cluster.stopNodes(name);
+    }
+
+    void pauseNode(String name) throws Exception {
+        logStep("pause " + name);
+        cluster.pauseNode(name);
+    }
+
+    void resumeNode(String name) throws Exception {
+        logStep("resume " + name);
+        cluster.resumeNode(name);
+    }
+
+    void eraseDisk(String name) throws IOException {
+        logStep("erase the disk of " + name);
+        cluster.eraseDisk(name);
+    }
+
+    void cutPower(String... names) throws IOException {
+        injectFault(new Fault.PowerLoss(), names);
+        for (String name : names) {
+            waitForExit(name);
+        }
+    }
+
+    void waitForExit(String name) throws IOException {
+        waitUntil(name + " exits", () -> !cluster.isRunning(name));
+        logStep(name + " exited");
+    }
+
+    void killNodes(String... names) throws Exception {
+        logStep("kill " + List.of(names));
+        cluster.killNodes(names);
+    }
+
+    void launchNodes(String... names) throws IOException {
+        logStep("start " + List.of(names));
+        cluster.launchNodes(names);
+    }
+
+    void blockOneWay(String source, String... destinations) throws IOException {
+        logStep("block " + source + " -> " + List.of(destinations));
+        for (String destination : destinations) {
+            network.blockOneWay(source, destination);
+        }
+    }
+
+    void blockBothWays(String name, String... peers) throws IOException {
+        logStep("block " + name + " <-> " + List.of(peers));
+        for (String peer : peers) {
+            network.blockOneWay(name, peer);
+            network.blockOneWay(peer, name);
+        }
+    }
+
+    /** Clients still reach the node. */
+    void isolateNode(String name) throws IOException {
+        blockBothWays(
+                name,
+                cluster.getNodes().stream()
+                        .map(LocalNode::name)
+                        .filter(peer -> !peer.equals(name))
+                        .toArray(String[]::new));
+    }
+
+    void healNetwork() throws IOException {
+        logStep("heal the network");
+        network.unblockAll();
+    }
+
+    /** Heals the network, starts every stopped node, and waits until all copies are in sync under load. */
+    void recoverCluster() throws Exception {
+        healNetwork();
+        cluster.startAllNodes();
+        waitForWrites();
+        cluster.waitForGreen();
+        logStep("green");
+    }
+
+    String findPrimaryNode() {
+        return cluster.findPrimaryNode(REGISTERS, 0);
+    }
+
+    String findControllerLeader(String observer) {
+        return retryUntilSuccess("a controller leads", () -> {
+            String name = cluster.getClient(observer)
+                    .get("/_cat/master?format=json")
+                    .requireSuccess()
+                    .path(0)
+                    .path("node")
+                    .asText();
+            if (cluster.getNodes().stream().noneMatch(node -> node.name().equals(name) && cluster.isRunning(name))) {
+                throw new IllegalStateException("the reported leader is \"" + name + "\"");
+            }
+            return name;
+        });
+    }
+
+    String[] getDataNodesExcept(String... excludedNames) {
+        return cluster.getDataNodeNames().stream()
+                .filter(name -> !List.of(excludedNames).contains(name))
+                .toArray(String[]::new);
+    }
+
+    /** Returns the rows of {@code _cat/shards} or {@code _cat/recovery} as {@code observer} reports them. */
+    List<JsonNode> getTableRows(String observer, String table, String columns) {
+        String path = "/_cat/" + table + "?format=json&bytes=b&h=" + columns;
+        return retryUntilSuccess(
+                path + " succeeds",
+                () -> cluster.getClient(observer)
+                        .get(path)
+                        .requireSuccess()
+                        .valueStream()
+                        .toList());
+    }
+
+    void waitUntilOutOfSync(String name, String observer) throws IOException {
+        waitUntil(
+                "no copy on " + name + " is in sync",
+                AVAILABILITY_TIMEOUT,
+                () -> getTableRows(observer, "shards", "node,state").stream()
+                        .noneMatch(copy -> copy.path("node").asText().equals(name)
+                                && copy.path("state").asText().equals("STARTED")));
+        logStep("no copy on " + name + " is in sync");
+    }
+
+    /** Ends the workload and checks its history. No node may have exited on its own since the last recovery. */
+    void checkPromises() throws Exception {
+        checkHistory(false);
+    }
+
+    void checkPromisesAllowingFileCopy() throws Exception {
+        checkHistory(true);
+    }
+
+    private void checkHistory(boolean fileCopyAllowed) throws Exception {
+        runWorkload(500);
+        logStep("stop the workload");
+        workload.close();
+        assertThat(cluster.getNodes()).as("nodes that exited").allMatch(node -> cluster.isRunning(node.name()));
+        History history = FinalReader.appendFinalReads(History.read(historyFile), getUrls());
+        Violations violations = HistoryChecker.checkHistory(history, fileCopyAllowed);
+        String report = HistoryChecker.countEvents(history) + "\n" + violations;
+        Files.writeString(historyFile.resolveSibling("report.txt"), report + "\n");
+        assertThat(violations.getViolatedRules())
+                .withFailMessage("%s: %s", historyFile, report)
+                .isEmpty();
+        Files.delete(historyFile);
+    }
+
+    private List<String> getUrls() {
+        return cluster.getDataNodeNames().stream()
+                .map(name -> cluster.getNode(name).getHttpUrl())
+                .toList();
+    }
+
+    private Path getFaultFile(String name) {
+        return directory.resolve(name + ".fault");
+    }
+
+    @Override
+    public void close() throws IOException {
+        cluster.close();
+        network.close();
+        if (workload != null) {
+            workload.close();
+        }
+        FileUtils.deleteDirectory(directory.toFile());
+    }
+}

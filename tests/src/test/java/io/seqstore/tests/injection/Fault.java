@@ -1,0 +1,34 @@
+package io.seqstore.tests.injection;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** A fault inside one process. It lasts until the next fault or the end of the process. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
+public sealed interface Fault {
+    /** The prefix of the log line that a node prints when a one-time fault takes effect. */
+    String TRIGGERED_MESSAGE = "injected fault triggered: ";
+
+    record None() implements Fault {}
+
+    record SlowDisk(long fsyncDelayMillis) implements Fault {}
+
+    /** Every write that would grow a file fails. */
+    record FullDisk() implements Fault {}
+
+    /** The next fsync of a matching file fails and discards the file's unsynced writes, as Linux does. */
+    record FailedFsync(String pathPattern) implements Fault {}
+
+    /** The process halts and loses a random suffix of each file's unsynced writes. */
+    record PowerLoss() implements Fault {}
+
+    /** A power loss when a matching fault point is reached. */
+    record PowerLossAtStage(String namePattern) implements Fault {}
+
+    /** A power loss instead of an fsync of a matching file or directory, after {@code skipCount} such calls. */
+    record PowerLossAtFsync(String pathPattern, int skipCount) implements Fault {}
+
+    /** Silently discards messages on the data lane, each with {@code probability}, up to {@code maxCount}. */
+    record MessageLoss(double probability, int maxCount) implements Fault {}
+
+    record ClockJump(long offsetMillis) implements Fault {}
+}

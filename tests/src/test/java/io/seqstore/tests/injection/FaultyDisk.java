@@ -1,0 +1,133 @@
+package io.seqstore.tests.injection;
+
+import java.io.File;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Injects disk faults, and keeps what is needed to undo each write until its file is fsynced. */
+final class FaultyDisk extends FileChannelHook {
+    static final FaultyDisk INSTANCE = new FaultyDisk();
+
+    private static final int BLOCK_SIZE = 4096;
+
+    private record UnsyncedWrite(long number, long position, long length, long oldFileSize, byte[] oldBytes) {}
+
+    private final Map<String, List<UnsyncedWrite>> writesByPath = new HashMap<>();
+    private final Map<Thread, Long> writeCountsAtFsyncStart = new HashMap<>();
+    private long writeCount;
+
+    private FaultyDisk() {}
+
+    @Override
+    protected void beforeRangeWrite(String path, FileChannel channel, long position, long length) throws IOException {
+        long fileSize = channel.size();
+        ActiveFault active = ActiveFault.getCurrent();
+        if (active.fault() instanceof Fault.FullDisk && position + length > fileSize) {
+            if (active.matchCount().getAndIncrement() == 0) {
+                active.logTrigger(path);
+            }
+            throw new IOException("No space left on device");
+        }
+        byte[] oldBytes = new byte[(int) Math.clamp(fileSize - position, 0, length)];
+        if (oldBytes.length > 0) {
+            try (RandomAccessFile file = new RandomAccessFile(path, "r")) {
+                file.seek(position);
+                file.readFully(oldBytes);
+            } catch (FileNotFoundException exception) {
+                return; // The open file was renamed or deleted, so this write survives a power loss.
+            }
+        }
+        synchronized (this) {
+            writesByPath
+                    .computeIfAbsent(path, key -> new ArrayList<>())
+                    .add(new UnsyncedWrite(writeCount++, position, length, fileSize, oldBytes));
+        }
+    }
+
+    @Override
+    protected void beforeFsync(String path) throws IOException {
+        synchronized (this) {
+            writeCountsAtFsyncStart.put(Thread.currentThread(), writeCount);
+        }
+        ActiveFault active = ActiveFault.getCurrent();
+        switch (active.fault()) {
+            case Fault.SlowDisk(long delayMillis) -> delayFsync(active, delayMillis);
+            case Fault.PowerLossAtFsync(String pattern, int skipCount)
+            when path.matches(pattern) && active.matchCount().getAndIncrement() == skipCount -> cutPower(path);
+            case Fault.FailedFsync(String pattern)
+            when path.matches(pattern) && active.matchCount().getAndIncrement() == 0 -> {
+                active.logTrigger(path);
+                undoWrites(path, false);
+                throw new IOException("Input/output error");
+            }
+            default -> {}
+        }
+    }
+
+    private static void delayFsync(ActiveFault active, long delayMillis) {
+        long endNanos = System.nanoTime() + delayMillis * 1_000_000;
+        try {
+            while (System.nanoTime() - endNanos < 0 && ActiveFault.getCurrent().equals(active)) {
+                Thread.sleep(5);
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    @Override
+    protected synchronized void afterFsync(String path) {
+        long syncedCount = writeCountsAtFsyncStart.remove(Thread.currentThread());
+        writesByPath.computeIfPresent(path, (key, writes) -> {
+            writes.removeIf(write -> write.number < syncedCount);
+            return writes.isEmpty() ? null : writes;
+        });
+    }
+
+    /** Holds the lock until the process halts, so that no later write starts and no fsync returns. */
+    synchronized void cutPower(Object subject) {
+        try {
+            ActiveFault.getCurrent()
+                    .logTrigger(
+                            "power loss, " + subject + ", with unsynced writes in " + writesByPath.size() + " files");
+            for (String path : List.copyOf(writesByPath.keySet())) {
+                undoWrites(path, ThreadLocalRandom.current().nextInt(3) == 0);
+            }
+        } catch (IOException exception) {
+            System.out.println("cannot undo unsynced writes: " + exception);
+        } finally {
+            Runtime.getRuntime().halt(137);
+        }
+    }
+
+    /** With {@code torn}, a random prefix of the writes survives, up to a block boundary inside one of them. */
+    private synchronized void undoWrites(String path, boolean torn) throws IOException {
+        List<UnsyncedWrite> writes = writesByPath.remove(path);
+        if (writes == null || !new File(path).isFile()) {
+            return;
+        }
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        int firstLostIndex = torn ? random.nextInt(writes.size()) : 0;
+        try (RandomAccessFile file = new RandomAccessFile(path, "rw")) {
+            for (int index = writes.size() - 1; index >= firstLostIndex; index--) {
+                UnsyncedWrite write = writes.get(index);
+                long lostPosition = write.position;
+                if (torn && index == firstLostIndex) {
+                    long blockStart = (write.position + random.nextLong(write.length + 1)) / BLOCK_SIZE * BLOCK_SIZE;
+                    lostPosition = Math.max(lostPosition, blockStart);
+                }
+                int keptLength = (int) Math.min(lostPosition - write.position, write.oldBytes.length);
+                file.seek(lostPosition);
+                file.write(write.oldBytes, keptLength, write.oldBytes.length - keptLength);
+                file.setLength(Math.min(file.length(), Math.max(write.oldFileSize, lostPosition)));
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.seqstore.tests.injection;
+
+import io.seqstore.cli.cluster.LocalNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Partitions nodes without privileges, Raft traffic included. Each node gets a hosts file that resolves every peer to
+ * the loopback address {@code 127.SOURCE.DESTINATION.1}, where a TCP proxy listens. A blocked direction holds its bytes
+ * and its connection closes, and delivers them late when it is unblocked, as TCP retransmission does.
+ */
+public final class ProxyNetwork implements Closeable {
+    public static final String HOST_SUFFIX = ".test";
+
+    private record Direction(String source, String destination) {}
+
+    private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
+    private final List<ServerSocket> listeners = new ArrayList<>();
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+    /** Starts the proxies and writes the hosts file {@code NAME.hosts} of each node into {@code directory}. */
+    public ProxyNetwork(List<LocalNode> nodes, Path directory) throws IOException {
+        for (LocalNode source : nodes) {
+            List<String> hosts = new ArrayList<>();
+            hosts.add(LocalNode.HOST + " localhost " + source.name() + HOST_SUFFIX + " "
+                    + Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
+            for (LocalNode destination : nodes) {
+                if (destination.equals(source)) {
+                    continue;
+                }
+                String address = "127." + (nodes.indexOf(source) + 1) + "." + (nodes.indexOf(destination) + 1) + ".1";
+                hosts.add(address + " " + destination.name() + HOST_SUFFIX);
+                Direction direction = new Direction(source.name(), destination.name());
+                startListener(direction, address, destination.transportPort());
+                if (destination.isController()) {
+                    startListener(direction, address, destination.transportPort() + 1);
+                }
+            }
+            Files.write(directory.resolve(source.name() + ".hosts"), hosts);
+        }
+    }
+
+    public void blockOneWay(String source, String destination) {
+        blockedDirections.add(new Direction(source, destination));
+    }
+
+    public void unblockAll() {
+        blockedDirections.clear();
+    }
+
+    private void startListener(Direction direction, String address, int port) throws IOException {
+        ServerSocket listener = new ServerSocket(port, 128, InetAddress.getByName(address));
+        listeners.add(listener);
+        // Each task ends with an exception when its socket is closed.
+        threads.submit(() -> {
+            while (true) {
+                Socket accepted = listener.accept();
+                threads.submit(() -> serveConnection(direction, accepted, port));
+            }
+        });
+    }
+
+    private Void serveConnection(Direction direction, Socket accepted, int port)
+            throws IOException, InterruptedException {
+        Direction reverse = new Direction(/* source= */ direction.destination, /* destination= */ direction.source);
+        try (accepted;
+                Socket upstream = new Socket()) {
+            // The TCP handshake needs both directions.
+            waitUntilUnblocked(direction);
+            waitUntilUnblocked(reverse);
+            upstream.connect(new InetSocketAddress(LocalNode.HOST, port));
+            threads.submit(() -> forwardBytes(reverse, upstream, accepted));
+            forwardBytes(direction, accepted, upstream);
+            waitUntilUnblocked(reverse);
+            return null;
+        }
+    }
+
+    private Void forwardBytes(Direction direction, Socket input, Socket output)
+            throws IOException, InterruptedException {
+        byte[] buffer = new byte[32 << 10];
+        try {
+            output.setTcpNoDelay(true);
+            for (int length; (length = input.getInputStream().read(buffer)) >= 0; ) {
+                waitUntilUnblocked(direction);
+                output.getOutputStream().write(buffer, 0, length);
+            }
+        } catch (IOException exception) {
+            // A reset is forwarded like a close.
+        }
+        try (output) {
+            waitUntilUnblocked(direction);
+        }
+        return null;
+    }
+
+    private void waitUntilUnblocked(Direction direction) throws InterruptedException {
+        while (blockedDirections.contains(direction)) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (ServerSocket listener : listeners) {
+            listener.close();
+        }
+        threads.shutdownNow();
+    }
+}

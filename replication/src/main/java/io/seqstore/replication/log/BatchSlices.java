@@ -9,28 +9,30 @@ import java.util.List;
 public final class BatchSlices {
     private BatchSlices() {}
 
+    /** Returns the slots of an inclusive range in which {@code batch} has an operation. */
+    public static RangeSet findFilledRanges(Batch batch, long fromSeqNo, long toSeqNo) {
+        if (isDense(batch)) {
+            return RangeSet.of(Math.max(fromSeqNo, batch.getFirstSeqNo()), Math.min(toSeqNo, batch.getLastSeqNo()));
+        }
+        RangeSet ranges = new RangeSet();
+        for (int index = 0; index < batch.getOperationCount(); index++) {
+            ranges.addRange(batch.getSeqNo(index), batch.getSeqNo(index));
+        }
+        return ranges.findOverlap(fromSeqNo, toSeqNo);
+    }
+
     /** Returns the operations of {@code batch} in an inclusive range, as batches that each fill their own range. */
     public static List<Batch> sliceBatch(Batch batch, long fromSeqNo, long toSeqNo) {
-        long firstSeqNo = batch.getFirstSeqNo();
-        long lastSeqNo = batch.getLastSeqNo();
-        if (fromSeqNo > lastSeqNo || toSeqNo < firstSeqNo) {
-            return List.of();
-        }
-        if (fromSeqNo <= firstSeqNo
-                && lastSeqNo <= toSeqNo
-                && batch.getOperationCount() == lastSeqNo - firstSeqNo + 1) {
+        if (fromSeqNo <= batch.getFirstSeqNo() && batch.getLastSeqNo() <= toSeqNo && isDense(batch)) {
             return List.of(batch);
         }
         List<Batch> slices = new ArrayList<>();
-        int index = batch.findCeilingIndex(fromSeqNo);
-        int endIndex = batch.findCeilingIndex(Math.min(toSeqNo, lastSeqNo) + 1);
-        while (index < endIndex) {
-            long startSeqNo = batch.getSeqNo(index);
-            do {
-                index++;
-            } while (index < endIndex && batch.getSeqNo(index) == batch.getSeqNo(index - 1) + 1);
-            slices.add(BatchBuilder.sliceBatch(batch, startSeqNo, batch.getSeqNo(index - 1)));
-        }
+        findFilledRanges(batch, fromSeqNo, toSeqNo)
+                .forEachRange((from, to) -> slices.add(BatchBuilder.sliceBatch(batch, from, to)));
         return slices;
+    }
+
+    private static boolean isDense(Batch batch) {
+        return batch.getOperationCount() == batch.getLastSeqNo() - batch.getFirstSeqNo() + 1;
     }
 }

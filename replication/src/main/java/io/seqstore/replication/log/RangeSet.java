@@ -4,6 +4,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Arrays;
 import java.util.StringJoiner;
+import java.util.function.LongBinaryOperator;
 
 /**
  * A set of sequence numbers as sorted, disjoint, non-adjacent inclusive ranges. It is the gap tracker: its size follows
@@ -137,11 +138,16 @@ public final class RangeSet {
     }
 
     public long countMembers() {
-        long memberCount = 0;
+        return sumOverRanges((from, to) -> to - from + 1);
+    }
+
+    /** Applies {@code function} to the bounds of each range, in order, and adds up the results. */
+    public long sumOverRanges(LongBinaryOperator function) {
+        long sum = 0;
         for (int index = 0; index < rangeCount; index++) {
-            memberCount += getTo(index) - getFrom(index) + 1;
+            sum += function.applyAsLong(getFrom(index), getTo(index));
         }
-        return memberCount;
+        return sum;
     }
 
     /** Returns the index of the first range that ends at or above {@code value}, or the range count. */

@@ -1,0 +1,311 @@
+package io.seqstore.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.HostContext;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.port.BackgroundExecutor;
+import io.seqstore.replication.port.CopyListener;
+import io.seqstore.replication.port.CopyState;
+import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.replication.port.CopyStorage;
+import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.HostConfig;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of one shard's files on this node: created when assigned, opened, failed by any exception, rebuilt if
+ * corrupt, and deleted when no longer assigned. It also tells the controller whether the files can be promoted.
+ */
+final class LocalShard implements BackgroundExecutor {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalShard.class);
+    private static final long FILE_RETRY_MILLIS = 1_000;
+
+    private final HostContext host;
+    private final ShardId shardId;
+    private final Consumer<LocalShard> flushScheduler;
+    private State state;
+    private @Nullable ShardMetadata shard;
+    private int backgroundTaskCount;
+    private long nextFileOperationMillis;
+    private long reportedInSyncVersion = -1;
+    private boolean reportedUsable;
+
+    /** Carried over to rebuilt files, so that they keep rejecting deposed primaries. */
+    private long highestTerm;
+
+    private sealed interface State {}
+
+    /** No store is open. The disk may hold files that did not pass recovery. */
+    private record Missing() implements State {}
+
+    /** A store that waits for the metadata. */
+    private record Loaded(CopyStore store) implements State {}
+
+    private record Open(OpenCopy copy) implements State {}
+
+    private record Failed(OpenCopy copy, String reason, boolean corrupt) implements State {}
+
+    /** The files are to be deleted once no background task uses them. */
+    private record Obsolete() implements State {}
+
+    private record Deleted() implements State {}
+
+    LocalShard(
+            HostContext host,
+            ShardId shardId,
+            @Nullable CopyStore recoveredStore,
+            Consumer<LocalShard> flushScheduler) {
+        this.host = host;
+        this.shardId = shardId;
+        this.flushScheduler = flushScheduler;
+        state = recoveredStore == null ? new Missing() : new Loaded(recoveredStore);
+    }
+
+    ShardId getShardId() {
+        return shardId;
+    }
+
+    @Nullable
+    OpenCopy findOpenCopy() {
+        return state instanceof Open open ? open.copy() : null;
+    }
+
+    /** Returns whether the shard is unassigned and its files are gone, so that the host can forget it. */
+    boolean isDeleted() {
+        return shard == null && state instanceof Deleted && backgroundTaskCount == 0;
+    }
+
+    boolean isIdle() {
+        return !(state instanceof Open open) || open.copy().isIdle();
+    }
+
+    @Nullable
+    CopyStatus getStatus() {
+        return switch (state) {
+            case Open open -> open.copy().getStatus(null);
+            case Failed failed -> failed.copy().getStatus(failed.reason());
+            default -> null;
+        };
+    }
+
+    void applyMetadata() {
+        ShardMetadata latest = host.getMetadata().findShard(shardId);
+        AssignedCopy assigned =
+                latest == null ? null : latest.findAssignedCopy(host.getConfig().nodeName());
+        shard = assigned == null ? null : latest;
+        long assignedCopyId = assigned == null ? -1 : assigned.copyId();
+        boolean obsolete = switch (state) {
+            case Loaded loaded -> loaded.store().getState().copyId() != assignedCopyId;
+            case Open open -> open.copy().getContext().getCopyId() != assignedCopyId;
+            case Failed failed -> failed.copy().getContext().getCopyId() != assignedCopyId;
+            case Missing _ -> assigned == null && backgroundTaskCount == 0;
+            case Obsolete _, Deleted _ -> false;
+        };
+        if (obsolete) {
+            discardFiles("the copy is no longer assigned");
+        } else if (latest != null && state instanceof Loaded loaded) {
+            OpenCopy copy = new OpenCopy(new CopyContext(host, latest, loaded.store(), this));
+            state = new Open(copy);
+            runGuarded(() -> host.getPorts()
+                    .listener()
+                    .onCopyOpened(
+                            shardId, loaded.store(), copy.getContext().getLog().getGlobalCheckpoint()));
+        }
+        runOnOpenCopy(copy -> copy.applyMetadata(requireNonNull(latest)));
+    }
+
+    void onMessage(String senderNode, ShardMessage message) {
+        if (message.payload() instanceof ToReplica
+                && message.replicaIncarnation() != host.getConfig().incarnation()) {
+            return;
+        }
+        if (state instanceof Failed failed && message.payload() instanceof ToReplica payload) {
+            answerAsFailedCopy(failed, senderNode, message, payload);
+        }
+        runOnOpenCopy(copy -> copy.onMessage(senderNode, message));
+    }
+
+    /** Runs {@code action} if the copy is open, and schedules a flush. */
+    void runOnOpenCopy(Consumer<OpenCopy> action) {
+        if (state instanceof Open open) {
+            runGuarded(() -> action.accept(open.copy()));
+        }
+        flushScheduler.accept(this);
+    }
+
+    void flush() {
+        if (state instanceof Open open) {
+            runGuarded(open.copy()::flush);
+        } else if (backgroundTaskCount == 0 && host.getNowMillis() >= nextFileOperationMillis) {
+            startFileOperation();
+        }
+        if (shard != null && (shard.primaryNode() == null || !(state instanceof Open))) {
+            reportToController(shard);
+        }
+    }
+
+    void failCopy(Exception cause) {
+        if (!(state instanceof Open(OpenCopy copy))) {
+            return;
+        }
+        boolean corrupt = false;
+        for (Throwable link = cause; link != null; link = link.getCause()) {
+            corrupt |= link instanceof CorruptDataException;
+        }
+        LOG.error(
+                "shard {} failed and {}",
+                shardId,
+                corrupt ? "will be rebuilt from a primary" : "keeps its files until the node restarts",
+                cause);
+        state = new Failed(copy, cause.toString(), corrupt);
+        copy.close("the copy failed: " + cause);
+        host.getPorts().listener().onCopyClosed(shardId, CopyListener.CloseReason.FAILED);
+        flushScheduler.accept(this);
+    }
+
+    @Override
+    public <T> void execute(Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        backgroundTaskCount++;
+        host.getPorts()
+                .executor()
+                .execute(
+                        task,
+                        result -> finishBackgroundTask(() -> onSuccess.accept(result)),
+                        failure -> finishBackgroundTask(() -> onFailure.accept(failure)));
+    }
+
+    private void finishBackgroundTask(Runnable callback) {
+        backgroundTaskCount--;
+        runGuarded(callback);
+        flushScheduler.accept(this);
+    }
+
+    private void runGuarded(Runnable action) {
+        try {
+            action.run();
+        } catch (RuntimeException failure) {
+            if (!(state instanceof Open)) {
+                throw failure;
+            }
+            failCopy(failure);
+        }
+    }
+
+    private void answerAsFailedCopy(Failed failed, String senderNode, ShardMessage message, ToReplica payload) {
+        long term = failed.copy().getContext().getLog().getTerm();
+        // A session that began after the failure, outside the required set, proves that no admission is pending.
+        boolean newSession = message.term() > term
+                || (message.term() == term
+                        && message.sessionId() > failed.copy().getSessionId());
+        if (failed.corrupt() && newSession && payload instanceof ToReplica.Reconcile request && !request.required()) {
+            discardFiles("the copy is corrupt");
+        } else {
+            host.getPorts()
+                    .outbox()
+                    .sendMessage(
+                            senderNode,
+                            new ShardMessage(
+                                    shardId,
+                                    message.term(),
+                                    message.replicaIncarnation(),
+                                    message.sessionId(),
+                                    new ToPrimary.CopyFailed(failed.reason())));
+        }
+    }
+
+    private void discardFiles(String reason) {
+        CopyStatus status = getStatus();
+        if (state instanceof Open open) {
+            open.copy().close(reason);
+        }
+        state = new Obsolete();
+        if (status != null) {
+            highestTerm = status.term();
+        }
+        LOG.info("shard {} deletes its files ({})", shardId, reason);
+        host.getPorts().listener().onCopyClosed(shardId, CopyListener.CloseReason.DELETED);
+    }
+
+    private void startFileOperation() {
+        CopyStorage storage = host.getPorts().storage();
+        if (state instanceof Obsolete) {
+            runFileOperation("delete", () -> {
+                storage.deleteCopy(shardId);
+                return new Deleted();
+            });
+        } else if (shard != null && isAbsent() && mayCreateFiles(shard)) {
+            AssignedCopy assigned =
+                    requireNonNull(shard.findAssignedCopy(host.getConfig().nodeName()));
+            CopyState initial = CopyState.ofEmpty(
+                    assigned.copyId(), host.getConfig().incarnation(), shard.historyId(), highestTerm);
+            runFileOperation("create", () -> new Loaded(storage.createCopy(shardId, initial)));
+        }
+    }
+
+    private void runFileOperation(String verb, Callable<State> operation) {
+        execute(
+                operation,
+                newState -> {
+                    state = newState;
+                    applyMetadata();
+                },
+                failure -> {
+                    LOG.warn("shard {} cannot {} its files: {}", shardId, verb, failure.toString());
+                    nextFileOperationMillis = host.getNowMillis() + FILE_RETRY_MILLIS;
+                });
+    }
+
+    private boolean isAbsent() {
+        return state instanceof Missing || state instanceof Deleted;
+    }
+
+    /**
+     * Unreadable files of an in-sync copy may be the last ones, so they stay until the copy is removed. A node without
+     * files is named primary only by an operator who accepts data loss.
+     */
+    private boolean mayCreateFiles(ShardMetadata current) {
+        HostConfig config = host.getConfig();
+        return current.findInSyncCopy(config.nodeName()) == null
+                || current.isPrimary(config.nodeName(), config.incarnation());
+    }
+
+    private void reportToController(ShardMetadata current) {
+        HostConfig config = host.getConfig();
+        boolean usable = state instanceof Open open && open.copy().isPromotable(current);
+        boolean awaitingRemoval = current.findInSyncCopy(config.nodeName()) != null
+                && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
+        boolean reported = reportedInSyncVersion == current.inSyncVersion() && reportedUsable == usable;
+        if (reported
+                || (isAbsent() && mayCreateFiles(current))
+                || (current.primaryNode() != null && !awaitingRemoval)) {
+            return;
+        }
+        reportedInSyncVersion = current.inSyncVersion();
+        reportedUsable = usable;
+        CopyStatus status = getStatus();
+        host.getPorts()
+                .controller()
+                .submitCopyReport(new CopyReport(
+                        shardId,
+                        config.nodeName(),
+                        config.incarnation(),
+                        current.inSyncVersion(),
+                        usable,
+                        status == null ? 0 : status.term(),
+                        status == null ? -1 : status.maxSeqNo(),
+                        status == null ? -1 : status.globalCheckpoint()));
+    }
+}

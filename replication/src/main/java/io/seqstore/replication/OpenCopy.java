@@ -1,0 +1,163 @@
+package io.seqstore.replication;
+
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.Role;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.replication.primary.PrimaryRole;
+import io.seqstore.replication.replica.ReplicaRole;
+import org.jspecify.annotations.Nullable;
+
+/** A copy with usable files. It fences messages by term and incarnation, and gives each term its role. */
+final class OpenCopy {
+    private final CopyContext context;
+    private final CopyLog log;
+    private final long creationIncarnation;
+    private Role role;
+    private @Nullable String previousPrimaryNode;
+
+    OpenCopy(CopyContext context) {
+        this.context = context;
+        log = context.getLog();
+        creationIncarnation = log.getStore().getState().creationIncarnation();
+        role = new ReplicaRole(context);
+    }
+
+    CopyContext getContext() {
+        return context;
+    }
+
+    /** Returns whether these files are the ones that were admitted, so that they may be promoted. */
+    boolean isPromotable(ShardMetadata shard) {
+        InSyncCopy member = shard.findInSyncCopy(context.getNodeName());
+        return log.getHistoryId() == shard.historyId()
+                && (member == null || creationIncarnation <= member.incarnation());
+    }
+
+    /** Returns whether a file copy is replacing the store, so that no event may be handled. */
+    boolean isInstalling() {
+        return role instanceof ReplicaRole replica && replica.isInstalling();
+    }
+
+    long getSessionId() {
+        return role instanceof ReplicaRole replica ? replica.getSessionId() : 0;
+    }
+
+    @Nullable
+    PrimaryRole findPrimaryRole() {
+        return role instanceof PrimaryRole primary ? primary : null;
+    }
+
+    void applyMetadata(ShardMetadata shard) {
+        if (context.getShard().primaryNode() != null) {
+            previousPrimaryNode = context.getShard().primaryNode();
+        }
+        context.setShard(shard);
+        if (!isInstalling()) {
+            adoptMetadataTerm();
+            role.onMetadataChanged();
+        }
+    }
+
+    void onMessage(String senderNode, ShardMessage message) {
+        if (isInstalling() || message.term() < log.getTerm()) {
+            return;
+        }
+        if (message.term() > log.getTerm()) {
+            if (message.payload() instanceof ToPrimary) {
+                return; // The metadata that promotes this copy has not arrived yet.
+            }
+            followTerm(message.term());
+        }
+        role.onMessage(senderNode, message);
+    }
+
+    void flush() {
+        if (!isInstalling()) {
+            adoptMetadataTerm();
+            context.getReads().startBarrier(role);
+            do {
+                role.flush();
+                context.getReads().completeCoveredReads();
+            } while (context.getReads().startBarrier(role));
+        }
+    }
+
+    void tick() {
+        if (!isInstalling()) {
+            role.tick();
+            context.getReads().tick(role);
+        }
+    }
+
+    boolean isIdle() {
+        return !log.hasPendingSync() && context.getReads().isEmpty() && role.isIdle();
+    }
+
+    void close(String reason) {
+        role.close(reason);
+        context.getReads().failAllReads(reason);
+    }
+
+    CopyStatus getStatus(@Nullable String failure) {
+        int gapCount = log.getDurableSlots().getRangeCount() - (log.getLocalCheckpoint() < 0 ? 0 : 1);
+        return new CopyStatus(
+                context.getShardId(),
+                context.getCopyId(),
+                log.getHistoryId(),
+                failure == null && role instanceof PrimaryRole,
+                failure == null && context.isInSync(),
+                log.getTerm(),
+                log.getMaxSeqNo(),
+                log.getLocalCheckpoint(),
+                log.getGlobalCheckpoint(),
+                log.getRetentionFloor(),
+                gapCount,
+                context.getRecovery().getStatus(),
+                failure);
+    }
+
+    private void adoptMetadataTerm() {
+        ShardMetadata shard = context.getShard();
+        boolean namedPrimary = shard.isPrimary(context.getNodeName(), context.getIncarnation());
+        if (shard.primaryTerm() <= log.getTerm()) {
+            if (!namedPrimary && role instanceof PrimaryRole) {
+                resetRole("the controller revoked the primary role");
+            }
+        } else if (namedPrimary) {
+            resetRole("term " + shard.primaryTerm() + " began");
+            role = new PrimaryRole(context, describePromotion(shard));
+        } else {
+            followTerm(shard.primaryTerm());
+        }
+    }
+
+    private void followTerm(long term) {
+        resetRole("term " + term + " began");
+        log.raiseTerm(term, log.getHistoryId());
+    }
+
+    private void resetRole(String reason) {
+        role.close(reason);
+        role = new ReplicaRole(context);
+        context.getReads().restartReads();
+    }
+
+    private String describePromotion(ShardMetadata shard) {
+        if (shard.historyId() != log.getHistoryId()) {
+            return "forced promotion with historyId=" + shard.historyId();
+        }
+        NodeMetadata previous = previousPrimaryNode == null
+                ? null
+                : context.getHost().getMetadata().findNode(previousPrimaryNode);
+        if (previous == null) {
+            return shard.primaryTerm() == 1 ? "new shard" : "the shard had no primary";
+        }
+        return "replaces " + previous.name() + ", which is " + previous.state();
+    }
+}

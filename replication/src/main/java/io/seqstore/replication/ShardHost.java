@@ -1,0 +1,264 @@
+package io.seqstore.replication;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.HostContext;
+import io.seqstore.replication.copy.ReadQueue;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.port.Callback;
+import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.HostConfig;
+import io.seqstore.replication.port.HostPorts;
+import io.seqstore.replication.port.StoredOperation;
+import io.seqstore.replication.primary.PrimaryRole;
+import io.seqstore.replication.retry.AttemptResult;
+import io.seqstore.replication.retry.WriteAttempt;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point of the replication protocol: the copies that one event loop of a node owns.
+ *
+ * <p>A host is deterministic and single-threaded. Its driver reports any number of events, then calls {@link #flush},
+ * which does their combined work: one acknowledgment, checkpoint and barrier per copy. Create it after the node has
+ * registered its incarnation; it opens nothing until it has metadata that includes the registration.
+ */
+public final class ShardHost {
+    /** Idle copies are visited this often, without any message, to end retention windows and retry file operations. */
+    private static final long IDLE_SWEEP_MILLIS = 1_000;
+
+    private final HostContext context;
+    private final HostConfig config;
+    private final Map<ShardId, LocalShard> shards = new LinkedHashMap<>();
+    private final LinkedHashSet<LocalShard> shardsToFlush = new LinkedHashSet<>();
+    private final Set<LocalShard> activeShards = new LinkedHashSet<>();
+    private boolean started;
+    private long nextSweepMillis;
+    private @Nullable Exception logFailure;
+    private @Nullable Runnable shutdownCallback;
+
+    public ShardHost(HostConfig config, HostPorts ports) {
+        this.config = config;
+        context = new HostContext(config, ports);
+    }
+
+    /** Opens, creates and deletes copies, and changes their roles. Metadata older than the last is ignored. */
+    public void applyMetadata(ClusterMetadata metadata) {
+        NodeMetadata ownNode = metadata.findNode(config.nodeName());
+        if (metadata.getVersion() <= context.getMetadata().getVersion()
+                || ownNode == null
+                || ownNode.incarnation() < config.incarnation()) {
+            return;
+        }
+        context.setMetadata(metadata);
+        if (!started) {
+            started = true;
+            new TreeMap<ShardId, CopyStore>(context.getPorts().storage().getRecoveredCopies()).forEach(this::addShard);
+        }
+        for (ShardMetadata shard : metadata.getShards()) {
+            if (shard.findAssignedCopy(config.nodeName()) != null) {
+                addShard(shard.shardId(), null);
+            }
+        }
+        shards.values().forEach(LocalShard::applyMetadata);
+        updateCatchUpWeight();
+        completeShutdownIfReady();
+    }
+
+    /** Handles a message from the host of the same shard on {@code senderNode}. */
+    public void onMessage(String senderNode, ShardMessage message) {
+        LocalShard shard = shards.get(message.shardId());
+        if (shard != null) {
+            shard.onMessage(senderNode, message);
+        }
+    }
+
+    /** Reports that a connection to {@code nodeName} was refused or broke. Closing an idle connection is no such event. */
+    public void onPeerDisconnected(String nodeName) {
+        for (LocalShard shard : shards.values()) {
+            shard.runOnOpenCopy(copy -> {
+                PrimaryRole primary = copy.findPrimaryRole();
+                if (primary != null) {
+                    primary.onPeerDisconnected(nodeName);
+                }
+            });
+        }
+    }
+
+    /** Reports that the node's WAL is fsynced through {@code position}. */
+    public void onLogDurable(long position) {
+        for (LocalShard shard : activeShards) {
+            OpenCopy copy = shard.findOpenCopy();
+            if (copy != null && copy.getContext().getLog().onLogDurable(position)) {
+                shardsToFlush.add(shard);
+            }
+        }
+    }
+
+    /** Fails every copy, until the process restarts, after a failed write or fsync of the WAL. */
+    public void onLogFailure(Exception cause) {
+        logFailure = cause;
+        shards.values().forEach(shard -> shard.failCopy(cause));
+    }
+
+    /** Fails one copy. If a {@link CorruptDataException} is among the causes, the copy is rebuilt from a primary. */
+    public void failCopy(ShardId shardId, Exception cause) {
+        LocalShard shard = shards.get(shardId);
+        if (shard != null) {
+            shard.failCopy(cause);
+        }
+    }
+
+    /** Checks the timeouts of the copies that have any. Call it every 10 to 50 ms. */
+    public void tick() {
+        context.advanceTime();
+        activeShards.removeIf(shard -> !shardsToFlush.contains(shard) && shard.isIdle());
+        activeShards.forEach(shard -> shard.runOnOpenCopy(OpenCopy::tick));
+        if (context.getNowMillis() >= nextSweepMillis) {
+            nextSweepMillis = context.getNowMillis() + IDLE_SWEEP_MILLIS;
+            shards.values().forEach(this::scheduleFlush);
+            updateCatchUpWeight();
+        }
+    }
+
+    /** Acts on all events since the last flush. */
+    public void flush() {
+        while (!shardsToFlush.isEmpty()) {
+            LocalShard shard = shardsToFlush.removeFirst();
+            if (logFailure != null) {
+                shard.failCopy(logFailure);
+            }
+            shard.flush();
+            if (shard.isDeleted()) {
+                shards.remove(shard.getShardId(), shard);
+            }
+        }
+    }
+
+    /** Executes one attempt of a write if this node has the primary of the attempt's term. The callback runs once. */
+    public void write(ShardId shardId, WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback) {
+        OpenCopy copy = activateCopy(shardId);
+        PrimaryRole primary =
+                copy == null || copy.getContext().getLog().getTerm() != attempt.term() ? null : copy.findPrimaryRole();
+        if (primary == null) {
+            callback.accept(new AttemptResult.Rejected(StoreException.ofUnavailableShard("node " + config.nodeName()
+                    + " is not the primary of shard " + shardId + " in term " + attempt.term())));
+        } else {
+            primary.enqueueWrite(request, attempt, callback);
+        }
+    }
+
+    /** Reads a document from the local copy, linearizably. The result is empty if it does not exist. */
+    public void get(ShardId shardId, String id, Callback<Optional<StoredOperation>> callback) {
+        enqueueRead(shardId, callback, reads -> reads.addGet(id, callback));
+    }
+
+    /**
+     * Returns a sequence number that covers every write acknowledged before this call, once the local copy's global
+     * checkpoint has reached it.
+     */
+    public void passReadBarrier(ShardId shardId, Callback<Long> callback) {
+        enqueueRead(shardId, callback, reads -> reads.addBarrier(callback));
+    }
+
+    /**
+     * Runs {@code callback} once stopping this node stalls no shard that could carry on without it. Handoffs and removals
+     * begin when the metadata marks the node as stopping.
+     */
+    public void beginShutdown(Runnable callback) {
+        shutdownCallback = callback;
+        completeShutdownIfReady();
+    }
+
+    /** Returns the status of an open or failed copy. */
+    public @Nullable CopyStatus getStatus(ShardId shardId) {
+        LocalShard shard = shards.get(shardId);
+        return shard == null ? null : shard.getStatus();
+    }
+
+    public List<CopyStatus> getStatuses() {
+        return shards.values().stream()
+                .map(LocalShard::getStatus)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void addShard(ShardId shardId, @Nullable CopyStore recoveredStore) {
+        if (config.ownsShard().test(shardId)) {
+            shards.computeIfAbsent(shardId, _ -> new LocalShard(context, shardId, recoveredStore, this::scheduleFlush));
+        }
+    }
+
+    private void scheduleFlush(LocalShard shard) {
+        if (shardsToFlush.add(shard)) {
+            activeShards.add(shard);
+        }
+    }
+
+    /** Returns the copy if it can take a request, which the next flush will then act on. */
+    private @Nullable OpenCopy activateCopy(ShardId shardId) {
+        LocalShard shard = shards.get(shardId);
+        OpenCopy copy = shard == null ? null : shard.findOpenCopy();
+        if (shard == null || copy == null || copy.isInstalling()) {
+            return null;
+        }
+        scheduleFlush(shard);
+        return copy;
+    }
+
+    private void enqueueRead(ShardId shardId, Callback<?> callback, Consumer<ReadQueue> enqueuer) {
+        OpenCopy copy = activateCopy(shardId);
+        if (copy == null) {
+            callback.onFailure(StoreException.ofUnavailableShard(
+                    "node " + config.nodeName() + " has no usable copy of shard " + shardId));
+        } else {
+            enqueuer.accept(copy.getContext().getReads());
+        }
+    }
+
+    private Stream<CopyContext> streamOpenCopies() {
+        return shards.values().stream()
+                .map(LocalShard::findOpenCopy)
+                .filter(Objects::nonNull)
+                .map(OpenCopy::getContext);
+    }
+
+    private void updateCatchUpWeight() {
+        // A copy whose files are still being created will catch up too.
+        int unopenedCount = shards.size() - (int) streamOpenCopies().count();
+        context.setTotalCatchUpWeight(unopenedCount
+                + streamOpenCopies().mapToInt(CopyContext::getCatchUpWeight).sum());
+    }
+
+    private void completeShutdownIfReady() {
+        Runnable callback = shutdownCallback;
+        if (callback != null && streamOpenCopies().noneMatch(this::canStillLeave)) {
+            shutdownCallback = null;
+            callback.run();
+        }
+    }
+
+    private boolean canStillLeave(CopyContext copy) {
+        long otherLiveCount = copy.getShard().inSyncCopies().stream()
+                .filter(member -> !member.nodeName().equals(config.nodeName())
+                        && context.isLive(member.nodeName(), member.incarnation()))
+                .count();
+        boolean primary = config.nodeName().equals(copy.getShard().primaryNode());
+        return copy.isInSync() && otherLiveCount >= (primary ? 1 : copy.getMinInSyncCopies());
+    }
+}

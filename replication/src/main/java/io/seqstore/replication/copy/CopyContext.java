@@ -1,0 +1,125 @@
+package io.seqstore.replication.copy;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.message.Payload;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.port.BackgroundExecutor;
+import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.ReplicationLimits;
+
+/** The state and services of an open copy that outlive its roles. */
+public final class CopyContext {
+    /** A shard that refuses writes for lack of copies catches up this many times faster than the others. */
+    private static final int URGENT_CATCH_UP_WEIGHT = 8;
+
+    private final HostContext host;
+    private final BackgroundExecutor executor;
+    private final long copyId;
+    private final CopyLog log;
+    private final ReadQueue reads;
+    private final RecoveryTracker recovery;
+    private ShardMetadata shard;
+    private IndexMetadata index;
+
+    /** An exception in a callback of {@code executor} must fail the copy. */
+    public CopyContext(HostContext host, ShardMetadata shard, CopyStore store, BackgroundExecutor executor) {
+        this.host = host;
+        this.shard = shard;
+        this.executor = executor;
+        ShardId shardId = shard.shardId();
+        index = host.getMetadata().getIndex(shardId.indexId());
+        copyId = store.getState().copyId();
+        log = new CopyLog(
+                store, checkpoint -> host.getPorts().listener().onGlobalCheckpointAdvanced(shardId, checkpoint));
+        reads = new ReadQueue(host, shardId, log);
+        recovery = new RecoveryTracker(host, shardId);
+    }
+
+    public void setShard(ShardMetadata newShard) {
+        shard = newShard;
+        index = host.getMetadata().getIndex(newShard.shardId().indexId());
+    }
+
+    public void sendMessage(String nodeName, long replicaIncarnation, long sessionId, Payload payload) {
+        host.getPorts()
+                .outbox()
+                .sendMessage(
+                        nodeName,
+                        new ShardMessage(getShardId(), log.getTerm(), replicaIncarnation, sessionId, payload));
+    }
+
+    /** Returns whether the metadata lists this copy as in sync in its present incarnation. */
+    public boolean isInSync() {
+        return shard.isInSync(getNodeName(), getIncarnation());
+    }
+
+    public boolean hasMinInSyncCopies() {
+        return shard.inSyncCopies().size() >= getMinInSyncCopies();
+    }
+
+    public int getMinInSyncCopies() {
+        return index.settings().getMinInSyncCopies();
+    }
+
+    public int getCatchUpWeight() {
+        if (isInSync()) {
+            return 0;
+        }
+        return hasMinInSyncCopies() ? 1 : URGENT_CATCH_UP_WEIGHT;
+    }
+
+    public HostContext getHost() {
+        return host;
+    }
+
+    public BackgroundExecutor getExecutor() {
+        return executor;
+    }
+
+    public ReplicationLimits getLimits() {
+        return host.getConfig().limits();
+    }
+
+    public long getNowMillis() {
+        return host.getNowMillis();
+    }
+
+    public String getNodeName() {
+        return host.getConfig().nodeName();
+    }
+
+    public long getIncarnation() {
+        return host.getConfig().incarnation();
+    }
+
+    public long getCopyId() {
+        return copyId;
+    }
+
+    public ShardId getShardId() {
+        return shard.shardId();
+    }
+
+    public ShardMetadata getShard() {
+        return shard;
+    }
+
+    public IndexMetadata getIndex() {
+        return index;
+    }
+
+    public CopyLog getLog() {
+        return log;
+    }
+
+    public ReadQueue getReads() {
+        return reads;
+    }
+
+    public RecoveryTracker getRecovery() {
+        return recovery;
+    }
+}

@@ -1,0 +1,87 @@
+package io.seqstore.replication.copy;
+
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.replication.port.HostConfig;
+import io.seqstore.replication.port.HostPorts;
+
+/** What the copies of one host share: ports, metadata, time and recovery budgets. */
+public final class HostContext {
+    /** A longer gap between two readings means that this process was paused, which is no evidence against a peer. */
+    private static final long MAX_CLOCK_STEP_MILLIS = 250;
+
+    private static final long FILE_COPY_BURST_MILLIS = 100;
+
+    private final HostConfig config;
+    private final HostPorts ports;
+    private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+    private long lastClockMillis;
+    private long nowMillis;
+    private long lastBarrierId;
+    private int totalCatchUpWeight = 1;
+    private double fileCopyResumeMillis;
+
+    public HostContext(HostConfig config, HostPorts ports) {
+        this.config = config;
+        this.ports = ports;
+        lastClockMillis = ports.clock().getMonotonicMillis();
+    }
+
+    public HostConfig getConfig() {
+        return config;
+    }
+
+    public HostPorts getPorts() {
+        return ports;
+    }
+
+    public ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    public void setMetadata(ClusterMetadata newMetadata) {
+        metadata = newMetadata;
+    }
+
+    /** Returns whether the controller considers this incarnation of a node live. */
+    public boolean isLive(String nodeName, long incarnation) {
+        NodeMetadata node = metadata.findNode(nodeName);
+        return node != null && node.isLive() && node.incarnation() == incarnation;
+    }
+
+    /** Returns the time for which this host has been running, as of the last tick. */
+    public long getNowMillis() {
+        return nowMillis;
+    }
+
+    public void advanceTime() {
+        long clockMillis = ports.clock().getMonotonicMillis();
+        nowMillis += Math.clamp(clockMillis - lastClockMillis, 0, MAX_CLOCK_STEP_MILLIS);
+        lastClockMillis = clockMillis;
+    }
+
+    /** Returns an id that is unique in this incarnation, so that no answer can match a later barrier. */
+    public long allocateBarrierId() {
+        return ++lastBarrierId;
+    }
+
+    public void setTotalCatchUpWeight(int weight) {
+        totalCatchUpWeight = Math.max(1, weight);
+    }
+
+    /** Returns a copy's share of the catch-up budget. */
+    public int getCatchUpWindowBytes(int weight) {
+        return (int) ((long) config.limits().catchUpBudgetBytes()
+                * Math.clamp(weight, 1, totalCatchUpWeight)
+                / totalCatchUpWeight);
+    }
+
+    public boolean isFileCopyThrottled() {
+        return fileCopyResumeMillis > nowMillis;
+    }
+
+    public void chargeFileCopyBytes(int byteCount) {
+        fileCopyResumeMillis = Math.max(fileCopyResumeMillis, (double) (nowMillis - FILE_COPY_BURST_MILLIS))
+                + 1000.0 * byteCount / config.limits().fileCopyBytesPerSecond();
+    }
+}

@@ -1,0 +1,38 @@
+package io.seqstore.replication.copy;
+
+/** The protocol's timeouts. They affect only how soon something happens, never whether an answer is right. */
+public final class Timeouts {
+    /** The first interval after which an unanswered message is sent again; it doubles up to the maximum. */
+    public static final long MIN_RESEND_MILLIS = 20;
+
+    public static final long MAX_RESEND_MILLIS = 320;
+
+    /** How long a copy's checkpoint may stand behind before the primary asks for its gaps. */
+    public static final long GAP_PROBE_MILLIS = 60;
+
+    /** How long after the last write the global checkpoint and the retention floor get an fsync of their own. */
+    public static final long LAZY_PERSIST_MILLIS = 200;
+
+    /** How long a required copy may make no progress. */
+    public static final long STALL_MILLIS = 1_800;
+
+    /** A copy that stays this far behind for {@link #SUSTAINED_LAG_MILLIS} is slow, although it makes progress. */
+    public static final long LAG_MILLIS = 400;
+
+    public static final long SUSTAINED_LAG_MILLIS = 5_000;
+
+    /** How long a copy that is catching up may be silent before its session starts again. */
+    public static final long SESSION_MILLIS = 10_000;
+
+    /** How long a handoff waits for pending writes, and how long it may hold back new ones. */
+    public static final long HANDOFF_DRAIN_MILLIS = 100;
+
+    public static final long HANDOFF_PAUSE_MILLIS = 1_000;
+
+    /** How long a read, or a write on its primary, may wait. */
+    public static final long READ_MILLIS = 5_000;
+
+    public static final long WRITE_MILLIS = 10_000;
+
+    private Timeouts() {}
+}

@@ -1,0 +1,155 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.log.BatchSlices;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.log.RangeSet;
+import io.seqstore.replication.port.CopyStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sends a copy the slots that it lacks and that the live stream does not bring: for reconciliation, catch-up and gap
+ * repair alike. Stable history is read in the background, and unacknowledged bytes stay within the copy's window.
+ */
+final class HistoryStream {
+    /** What a message counts against the window besides its batches. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
+    private final CopyContext copy;
+    private final CopyLog log;
+    private final Target target;
+    private final RangeSet unsentSlots;
+    private final RangeSet heldSlots;
+    private final List<SentRange> unacknowledgedRanges = new ArrayList<>();
+    private boolean reading;
+    private boolean closed;
+
+    /** The session that owns the stream. */
+    interface Target {
+        void sendRange(long fromSeqNo, long toSeqNo, RangeSet keptRanges, List<Batch> batches);
+
+        void onHistoryGone(long seqNo);
+
+        void onReadFailure(Exception failure);
+    }
+
+    private record SentRange(long fromSeqNo, long toSeqNo, long byteCount) {}
+
+    /** The copy needs no batch for {@code heldSlots}, which this stream takes over. */
+    HistoryStream(CopyContext copy, Target target, long firstSeqNo, RangeSet heldSlots) {
+        this.copy = copy;
+        this.log = copy.getLog();
+        this.target = target;
+        this.heldSlots = heldSlots;
+        unsentSlots = RangeSet.of(firstSeqNo, log.getMaxSeqNo());
+    }
+
+    void addUnsentRange(long fromSeqNo, long toSeqNo) {
+        unsentSlots.addRange(fromSeqNo, toSeqNo);
+    }
+
+    /** Queues a lost range again, with its batches even if the copy reported holding them. */
+    void resendRange(long fromSeqNo, long toSeqNo) {
+        unsentSlots.addRange(fromSeqNo, toSeqNo);
+        heldSlots.removeRange(fromSeqNo, toSeqNo);
+        unacknowledgedRanges.removeIf(range -> range.fromSeqNo() <= toSeqNo && fromSeqNo <= range.toSeqNo());
+    }
+
+    long countUnsentSlots() {
+        return unsentSlots.countMembers();
+    }
+
+    /** Returns the slots that the copy has once all messages sent so far, live ones included, have arrived. */
+    RangeSet getSentSlots() {
+        return unsentSlots.findGaps(0, log.getMaxSeqNo());
+    }
+
+    boolean hasUnacknowledgedRanges() {
+        return !unacknowledgedRanges.isEmpty();
+    }
+
+    void sendWithinWindow(RangeSet acknowledgedSlots, int windowBytes) {
+        while (!reading
+                && releaseAcknowledged(acknowledgedSlots) < Math.max(1, windowBytes)
+                && !unsentSlots.isEmpty()) {
+            long fromSeqNo = unsentSlots.getFrom(0);
+            long toSeqNo = unsentSlots.getTo(0);
+            // Several messages per window keep the read, the network and the copy's fsync busy together.
+            int maxBytes = Math.clamp(windowBytes / 2, 1, copy.getLimits().chunkBytes());
+            if (fromSeqNo > log.getGlobalCheckpoint()) {
+                sendBatches(fromSeqNo, toSeqNo, maxBytes, log.readBatches(fromSeqNo, toSeqNo, maxBytes));
+            } else {
+                readStableBatches(fromSeqNo, Math.min(toSeqNo, log.getGlobalCheckpoint()), maxBytes);
+            }
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    /** Returns the bytes that remain unacknowledged. */
+    private long releaseAcknowledged(RangeSet acknowledgedSlots) {
+        if (unacknowledgedRanges.isEmpty()) {
+            return 0;
+        }
+        unacknowledgedRanges.removeIf(range -> acknowledgedSlots.containsRange(range.fromSeqNo(), range.toSeqNo()));
+        return unacknowledgedRanges.stream().mapToLong(SentRange::byteCount).sum();
+    }
+
+    private void readStableBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
+        reading = true;
+        CopyStore store = log.getStore();
+        copy.getExecutor()
+                .execute(
+                        () -> store.readBatches(fromSeqNo, toSeqNo, maxBytes),
+                        batches -> {
+                            reading = false;
+                            if (closed) {
+                                return;
+                            }
+                            // Checked after the read: an operation that compaction dropped must never be sent as a
+                            // void.
+                            if (fromSeqNo <= store.getUnreplayableSeqNo()) {
+                                target.onHistoryGone(fromSeqNo);
+                            } else {
+                                FaultPoints.hit("catch_up.range_read");
+                                // Only an empty result proves that the rest of the range is void.
+                                sendBatches(fromSeqNo, toSeqNo, 1, batches);
+                            }
+                        },
+                        failure -> {
+                            if (!closed) {
+                                target.onReadFailure(failure);
+                            }
+                        });
+    }
+
+    /** Sends a prefix of a range. Batches that total less than {@code truncationBytes} are all that the range holds. */
+    private void sendBatches(long fromSeqNo, long limitSeqNo, int truncationBytes, List<Batch> batches) {
+        long toSeqNo = countBytes(batches) < truncationBytes
+                ? limitSeqNo
+                : Math.min(limitSeqNo, batches.getLast().getLastSeqNo());
+        RangeSet keptRanges = new RangeSet();
+        List<Batch> resentBatches = new ArrayList<>();
+        for (Batch batch : batches) {
+            BatchSlices.findFilledRanges(batch, fromSeqNo, toSeqNo).forEachRange((from, to) -> {
+                heldSlots.findOverlap(from, to).forEachRange(keptRanges::addRange);
+                heldSlots
+                        .findGaps(from, to)
+                        .forEachRange((gapFrom, gapTo) ->
+                                resentBatches.addAll(BatchSlices.sliceBatch(batch, gapFrom, gapTo)));
+            });
+        }
+        unsentSlots.removeRange(fromSeqNo, toSeqNo);
+        unacknowledgedRanges.add(new SentRange(fromSeqNo, toSeqNo, MESSAGE_OVERHEAD_BYTES + countBytes(resentBatches)));
+        target.sendRange(fromSeqNo, toSeqNo, keptRanges, resentBatches);
+    }
+
+    private static long countBytes(List<Batch> batches) {
+        return batches.stream().mapToLong(Batch::getEncodedLength).sum();
+    }
+}

@@ -1,0 +1,215 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.log.CopyLog;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Changes the in-sync set by compare-and-set, one request at a time: removal, admission, handoff and resignation. */
+final class InSyncManager {
+    private static final Logger LOG = LoggerFactory.getLogger(InSyncManager.class);
+    private static final long NO_HANDOFF = -1;
+
+    private final CopyContext copy;
+    private final CopyLog log;
+    private final ReplicationGroup group;
+    private final ProgressMonitor ownDiskProgress = new ProgressMonitor();
+    private long inSyncVersion = -1;
+    private boolean requestPending;
+    private long handoffStartMillis = NO_HANDOFF;
+    private long nextResignationMillis;
+
+    InSyncManager(CopyContext copy, ReplicationGroup group) {
+        this.copy = copy;
+        this.log = copy.getLog();
+        this.group = group;
+    }
+
+    void applyMetadata() {
+        ShardMetadata shard = copy.getShard();
+        boolean versionChanged = shard.inSyncVersion() != inSyncVersion;
+        inSyncVersion = shard.inSyncVersion();
+        requestPending &= !versionChanged;
+        group.applyMetadata(versionChanged);
+        if (shard.handoffNode() == null) {
+            handoffStartMillis = NO_HANDOFF;
+        } else if (handoffStartMillis == NO_HANDOFF) {
+            handoffStartMillis = copy.getNowMillis();
+        }
+    }
+
+    /** Returns whether new writes wait for a handoff. The wait is bounded, since the controller may have no quorum. */
+    boolean isPausingWrites() {
+        return handoffStartMillis != NO_HANDOFF
+                && copy.getNowMillis() - handoffStartMillis < Timeouts.HANDOFF_PAUSE_MILLIS;
+    }
+
+    boolean isIdle() {
+        return handoffStartMillis == NO_HANDOFF && !ownDiskProgress.isBehind();
+    }
+
+    /** Compares the primary's disk with that of its fastest replica; it must also finish the promotion's voids. */
+    void sampleOwnDisk(long promotionSeqNo) {
+        long expectedCheckpoint = promotionSeqNo;
+        for (Peer peer : group.getPeers()) {
+            expectedCheckpoint = Math.max(expectedCheckpoint, peer.getLocalCheckpoint());
+        }
+        ownDiskProgress.addSample(log.getLocalCheckpoint(), expectedCheckpoint, copy.getNowMillis());
+    }
+
+    void flush() {
+        group.getPeers().forEach(this::advanceAdmission);
+        if (!requestPending && !tryResign()) {
+            requestMembershipChanges();
+        }
+    }
+
+    private void advanceAdmission(Peer peer) {
+        PeerSession session = peer.session;
+        if (session == null || peer.isInSync() || peer.membership == Peer.Membership.ADMISSION_REQUESTED) {
+            return;
+        }
+        PeerHealth health = session.getHealth();
+        boolean unresponsive = health.isDisconnected()
+                || health.isOverdue()
+                || health.getSilenceMillis(copy.getNowMillis()) > Timeouts.SESSION_MILLIS;
+        if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
+            peer.endSession(copy.getNowMillis());
+        } else if (!peer.isRequired() && session.isCaughtUp()) {
+            peer.membership = Peer.Membership.ADMITTING;
+            peer.admissionSeqNo = log.getMaxSeqNo();
+            FaultPoints.hit("catch_up.admission_started");
+        }
+    }
+
+    private void requestMembershipChanges() {
+        Map<Peer, RemovalPolicy.Cause> removals = selectRemovals();
+        List<InSyncCopy> admissions = new ArrayList<>();
+        for (Peer peer : group.getPeers()) {
+            if (peer.membership == Peer.Membership.ADMITTING && peer.hasReached(peer.admissionSeqNo)) {
+                peer.membership = Peer.Membership.ADMISSION_REQUESTED;
+                admissions.add(peer.identity);
+            }
+        }
+        if (removals.isEmpty() && admissions.isEmpty()) {
+            return;
+        }
+        List<InSyncCopy> members = new ArrayList<>(copy.getShard().inSyncCopies());
+        members.addAll(admissions);
+        removals.forEach((peer, cause) -> {
+            members.remove(peer.identity);
+            LOG.info(
+                    "shard {} removes {} from the in-sync set in term {} ({}): localCheckpoint={}, maxSeqNo={}",
+                    copy.getShardId(),
+                    peer.identity.nodeName(),
+                    log.getTerm(),
+                    cause.description(),
+                    peer.getLocalCheckpoint(),
+                    log.getMaxSeqNo());
+        });
+        submitRequest(members, null);
+        if (!admissions.isEmpty()) {
+            FaultPoints.hit("catch_up.admission_requested");
+        }
+    }
+
+    private Map<Peer, RemovalPolicy.Cause> selectRemovals() {
+        Map<Peer, RemovalPolicy.Cause> removals = new LinkedHashMap<>();
+        int responsiveCount = 1;
+        for (Peer peer : group.getPeers()) {
+            if (peer.isInSync() && peer.session != null) {
+                RemovalPolicy.Cause cause = RemovalPolicy.findRemovalCause(copy, peer, peer.session.getHealth());
+                if (cause != null) {
+                    removals.put(peer, cause);
+                } else if (RemovalPolicy.isResponsive(peer.session.getHealth())) {
+                    responsiveCount++;
+                }
+            }
+        }
+        if (responsiveCount < copy.getMinInSyncCopies()) {
+            // When the whole cluster stops, every copy should remain able to bring the shard back.
+            boolean stopping = isOwnNodeStopping();
+            removals.values().removeIf(cause -> stopping || !cause.permanent());
+        }
+        return removals;
+    }
+
+    private boolean tryResign() {
+        long nowMillis = copy.getNowMillis();
+        if (nowMillis < nextResignationMillis) {
+            return false;
+        }
+        String handoffNode = copy.getShard().handoffNode();
+        if (handoffNode != null) {
+            boolean drained = log.getGlobalCheckpoint() == log.getMaxSeqNo();
+            if (drained || nowMillis - handoffStartMillis >= Timeouts.HANDOFF_DRAIN_MILLIS) {
+                resignTo(handoffNode, isOwnNodeStopping(), "handoff");
+            }
+        } else if (ownDiskProgress.isOverdue() || isCutOff()) {
+            String reason = ownDiskProgress.isOverdue() ? "its disk is slow" : "it is cut off from its replicas";
+            group.getPeers().stream()
+                    .filter(peer -> peer.isInSync() && group.isAdmissible(peer))
+                    .max(Comparator.comparingLong(Peer::getLocalCheckpoint))
+                    .ifPresent(successor -> resignTo(successor.identity.nodeName(), true, reason));
+        }
+        return requestPending;
+    }
+
+    /** Returns whether every in-sync replica is silent, and removing them all would leave too few copies. */
+    private boolean isCutOff() {
+        int silentCount = 0;
+        for (Peer peer : group.getPeers()) {
+            if (peer.isInSync()) {
+                PeerHealth health = peer.session == null ? null : peer.session.getHealth();
+                if (health == null
+                        || !health.isOverdue()
+                        || health.getSilenceMillis(copy.getNowMillis()) < Timeouts.STALL_MILLIS / 2) {
+                    return false;
+                }
+                silentCount++;
+            }
+        }
+        return silentCount > 1 || (silentCount == 1 && copy.getMinInSyncCopies() > 1);
+    }
+
+    /** With {@code leaveSet}, this copy leaves in the same step if enough remain, so the successor need not wait for it. */
+    private void resignTo(String successorNode, boolean leaveSet, String reason) {
+        List<InSyncCopy> members = new ArrayList<>(copy.getShard().inSyncCopies());
+        long remainingCount = group.getPeers().stream()
+                .filter(peer -> peer.isInSync() && group.isAdmissible(peer))
+                .count();
+        if (leaveSet && remainingCount >= copy.getMinInSyncCopies()) {
+            members.removeIf(member -> member.nodeName().equals(copy.getNodeName()));
+        }
+        nextResignationMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
+        LOG.info("shard {} resigns term {} to {} ({})", copy.getShardId(), log.getTerm(), successorNode, reason);
+        submitRequest(members, successorNode);
+    }
+
+    private boolean isOwnNodeStopping() {
+        NodeMetadata node = copy.getHost().getMetadata().findNode(copy.getNodeName());
+        return node != null && node.state() == NodeState.STOPPING;
+    }
+
+    private void submitRequest(List<InSyncCopy> members, @Nullable String successorNode) {
+        requestPending = true;
+        copy.getHost()
+                .getPorts()
+                .controller()
+                .submitInSyncRequest(
+                        new InSyncRequest(copy.getShardId(), log.getTerm(), inSyncVersion, members, successorNode));
+    }
+}

@@ -1,0 +1,80 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.common.metadata.InSyncCopy;
+import org.jspecify.annotations.Nullable;
+
+/** The primary's record of one other assigned copy, in one incarnation of its node. */
+final class Peer {
+    private static final long MIN_REJOIN_DELAY_MILLIS = 100;
+    private static final long MAX_REJOIN_DELAY_MILLIS = 12_800;
+    private static final long REJOIN_DELAY_RESET_MILLIS = 30_000;
+
+    final InSyncCopy identity;
+    Membership membership;
+
+    @Nullable
+    PeerSession session;
+
+    /** The primary's {@code maxSeqNo} when admission began. */
+    long admissionSeqNo;
+
+    /** The copy's persisted global checkpoint, or the inherited retention floor until it reports one. */
+    long retainedSeqNo;
+
+    private long rejoinDelayMillis;
+    private long sessionEndMillis;
+
+    /** The steps of admission. Every state but the first is in the required set. */
+    enum Membership {
+        OUT_OF_SYNC,
+        ADMITTING,
+        ADMISSION_REQUESTED,
+        IN_SYNC
+    }
+
+    Peer(InSyncCopy identity, Membership membership, long retainedSeqNo) {
+        this.identity = identity;
+        this.membership = membership;
+        this.retainedSeqNo = retainedSeqNo;
+    }
+
+    boolean isRequired() {
+        return membership != Membership.OUT_OF_SYNC;
+    }
+
+    boolean isInSync() {
+        return membership == Membership.IN_SYNC;
+    }
+
+    /** Returns the local checkpoint reported in this term and incarnation, or -1. */
+    long getLocalCheckpoint() {
+        return session == null ? -1 : session.getDurableSlots().getCheckpoint();
+    }
+
+    boolean hasReached(long seqNo) {
+        return session != null && session.isStreaming() && getLocalCheckpoint() >= seqNo;
+    }
+
+    /** Leaves the required set. A copy that keeps failing waits longer each time, since each attempt can stall writes. */
+    void endSession(long nowMillis) {
+        closeSession();
+        membership = Membership.OUT_OF_SYNC;
+        boolean failedRecently = nowMillis - sessionEndMillis < REJOIN_DELAY_RESET_MILLIS;
+        rejoinDelayMillis = Math.clamp(
+                failedRecently ? 4 * rejoinDelayMillis : 0, MIN_REJOIN_DELAY_MILLIS, MAX_REJOIN_DELAY_MILLIS);
+        sessionEndMillis = nowMillis;
+    }
+
+    /** With {@code urgent}, the shard refuses writes, so another attempt costs nothing. */
+    boolean isRejoinDue(long nowMillis, boolean urgent) {
+        return nowMillis - sessionEndMillis
+                >= (urgent ? Math.min(rejoinDelayMillis, MIN_REJOIN_DELAY_MILLIS) : rejoinDelayMillis);
+    }
+
+    void closeSession() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+    }
+}

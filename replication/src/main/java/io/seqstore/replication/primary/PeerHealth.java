@@ -1,0 +1,61 @@
+package io.seqstore.replication.primary;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the primary has itself observed about a copy during one session. */
+final class PeerHealth {
+    private final ProgressMonitor checkpointProgress = new ProgressMonitor();
+    private final ProgressMonitor confirmationProgress = new ProgressMonitor();
+    private long lastMessageMillis;
+    private boolean disconnected;
+    private @Nullable String failure;
+
+    PeerHealth(long nowMillis) {
+        lastMessageMillis = nowMillis;
+    }
+
+    void onMessage(long nowMillis) {
+        lastMessageMillis = nowMillis;
+        disconnected = false;
+    }
+
+    void markDisconnected() {
+        disconnected = true;
+    }
+
+    /** Records that the session cannot continue. */
+    void markFailed(String reason) {
+        failure = reason;
+    }
+
+    void addSample(long checkpoint, long expectedCheckpoint, long round, long expectedRound, long nowMillis) {
+        checkpointProgress.addSample(checkpoint, expectedCheckpoint, nowMillis);
+        confirmationProgress.addSample(round, expectedRound, nowMillis);
+    }
+
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    boolean isDisconnected() {
+        return disconnected;
+    }
+
+    /** Returns whether the last sample found the copy behind, so that another is needed. */
+    boolean isBehind() {
+        return checkpointProgress.isBehind() || confirmationProgress.isBehind();
+    }
+
+    boolean isOverdue() {
+        return checkpointProgress.isOverdue() || confirmationProgress.isOverdue();
+    }
+
+    long getStallMillis() {
+        return Math.max(checkpointProgress.getStallMillis(), confirmationProgress.getStallMillis());
+    }
+
+    long getSilenceMillis(long nowMillis) {
+        return nowMillis - lastMessageMillis;
+    }
+}

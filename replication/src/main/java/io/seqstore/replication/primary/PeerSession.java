@@ -1,0 +1,293 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.ResendTimer;
+import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.log.RangeSet;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One reconciliation of a copy, and the replication that follows it. The copy reports, takes a file copy if the history
+ * that it needs is gone, streams stored batches, and joins the live stream. Probes find and repair lost messages.
+ */
+final class PeerSession implements HistoryStream.Target {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerSession.class);
+
+    private final CopyContext copy;
+    private final CopyLog log;
+    private final Peer peer;
+    private final long id;
+    private final String reason;
+    private final PeerHealth health;
+    private final RangeSet durableSlots = new RangeSet();
+    private final ResendTimer resendTimer = new ResendTimer();
+    private @Nullable SnapshotSender snapshotSender;
+    private @Nullable HistoryStream stream;
+    private int windowBytes;
+
+    /** The primary's {@code maxSeqNo} when the copy joined the live stream. */
+    private long liveAfterSeqNo = Long.MAX_VALUE;
+
+    private boolean catchUpInTransit;
+    private long announcedGlobalCheckpoint = -1;
+    private long reportedRetentionFloor = -1;
+    private long confirmedRound;
+    private long quietSinceMillis;
+    private long probeId;
+
+    /** What had been sent when the unanswered probe was first sent, or null if there is no such probe. */
+    private @Nullable RangeSet probedSlots;
+
+    PeerSession(CopyContext copy, Peer peer, long id, String reason) {
+        this.copy = copy;
+        this.log = copy.getLog();
+        this.peer = peer;
+        this.id = id;
+        this.reason = reason;
+        health = new PeerHealth(copy.getNowMillis());
+    }
+
+    long getId() {
+        return id;
+    }
+
+    PeerHealth getHealth() {
+        return health;
+    }
+
+    RangeSet getDurableSlots() {
+        return durableSlots;
+    }
+
+    long getConfirmedRound() {
+        return confirmedRound;
+    }
+
+    /** Returns whether the copy has reported a state from which operations can be replayed. */
+    boolean isStreaming() {
+        return stream != null;
+    }
+
+    boolean hasReported() {
+        return stream != null || snapshotSender != null;
+    }
+
+    boolean isLive() {
+        return liveAfterSeqNo != Long.MAX_VALUE;
+    }
+
+    /** Returns whether the copy has fsynced everything from before it joined the live stream. */
+    boolean isCaughtUp() {
+        return durableSlots.getCheckpoint() >= liveAfterSeqNo;
+    }
+
+    void onMessage(ToPrimary payload) {
+        health.onMessage(copy.getNowMillis());
+        switch (payload) {
+            case ToPrimary.Report report -> onReport(report);
+            case ToPrimary.Acknowledgment acknowledgment -> onAcknowledgment(acknowledgment);
+            case ToPrimary.GapReport report -> onGapReport(report);
+            case ToPrimary.TermConfirmed confirmed -> confirmedRound = Math.max(confirmedRound, confirmed.round());
+            case ToPrimary.ChunkRequest request -> {
+                if (snapshotSender != null) {
+                    snapshotSender.onChunkRequest(request.offset());
+                }
+            }
+            case ToPrimary.CopyFailed failed -> health.markFailed("the copy failed: " + failed.reason());
+            case ToPrimary.BarrierRequest _ -> {}
+        }
+    }
+
+    void replicateBatch(ToReplica.Replicate replicate) {
+        if (durableSlots.getCheckpoint() + 1 == replicate.fromSeqNo()) {
+            quietSinceMillis = copy.getNowMillis();
+        }
+        if (isLive()) {
+            announcedGlobalCheckpoint = replicate.globalCheckpoint();
+            if (!FaultPoints.shouldDrop("replication.live_batch", peer.identity.nodeName())) {
+                sendMessage(replicate);
+            }
+        } else if (stream != null) {
+            stream.addUnsentRange(replicate.fromSeqNo(), replicate.toSeqNo());
+        }
+    }
+
+    void flush() {
+        if (stream == null) {
+            if (snapshotSender != null) {
+                snapshotSender.sendOfferIfDue();
+            } else if (resendTimer.tryFire(copy.getNowMillis())) {
+                sendMessage(new ToReplica.Reconcile(log.getHistoryId(), log.getMaxSeqNo(), peer.isRequired(), reason));
+            }
+            return;
+        }
+        if (health.getFailure() == null) {
+            stream.sendWithinWindow(durableSlots, windowBytes);
+        }
+        catchUpInTransit &= stream.hasUnacknowledgedRanges();
+        if (!isLive()
+                && (peer.isRequired()
+                        || stream.countUnsentSlots() <= copy.getLimits().window() / 4)) {
+            liveAfterSeqNo = log.getMaxSeqNo();
+            FaultPoints.hit(peer.isRequired() ? "reconciliation.report_received" : "catch_up.joined_live_stream");
+        }
+        if (isLive() && announcedGlobalCheckpoint < log.getGlobalCheckpoint()) {
+            announcedGlobalCheckpoint = log.getGlobalCheckpoint();
+            sendMessage(new ToReplica.Checkpoint(announcedGlobalCheckpoint, log.getRetentionFloor()));
+        }
+    }
+
+    /** Samples progress and sends a probe if one is due. {@code startedRound} is the latest term confirmation. */
+    void tick(long startedRound) {
+        long nowMillis = copy.getNowMillis();
+        // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
+        long checkpoint = stream == null ? -2 : durableSlots.getCheckpoint();
+        health.addSample(
+                checkpoint,
+                peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint,
+                confirmedRound,
+                peer.isRequired() ? startedRound : confirmedRound,
+                nowMillis);
+        if (stream == null || isSettled()) {
+            return;
+        }
+        if (probedSlots == null) {
+            long delayMillis =
+                    checkpoint < log.getMaxSeqNo() ? Timeouts.GAP_PROBE_MILLIS : Timeouts.LAZY_PERSIST_MILLIS;
+            if (nowMillis - quietSinceMillis < delayMillis) {
+                return;
+            }
+            probeId++;
+            probedSlots = stream.getSentSlots();
+            resendTimer.restart(nowMillis);
+        } else if (!resendTimer.tryFire(nowMillis)) {
+            return;
+        }
+        sendMessage(new ToReplica.Probe(probeId, log.getGlobalCheckpoint(), log.getRetentionFloor(), catchUpInTransit));
+    }
+
+    /** Returns whether the copy is known to have persisted everything, so that there is nothing to send. */
+    boolean isSettled() {
+        return stream != null
+                && probedSlots == null
+                && !health.isDisconnected()
+                && durableSlots.getCheckpoint() >= log.getMaxSeqNo()
+                && peer.retainedSeqNo >= log.getGlobalCheckpoint()
+                && reportedRetentionFloor == log.getRetentionFloor();
+    }
+
+    void sendMessage(ToReplica payload) {
+        copy.sendMessage(peer.identity.nodeName(), peer.identity.incarnation(), id, payload);
+    }
+
+    void close() {
+        if (stream != null) {
+            stream.close();
+        }
+        if (snapshotSender != null) {
+            snapshotSender.close();
+            snapshotSender = null;
+        }
+    }
+
+    @Override
+    public void sendRange(long fromSeqNo, long toSeqNo, RangeSet keptRanges, List<Batch> batches) {
+        catchUpInTransit |= !peer.isRequired();
+        ToReplica.Delivery delivery = peer.isRequired() ? ToReplica.Delivery.RESEND : ToReplica.Delivery.CATCH_UP;
+        sendMessage(new ToReplica.Replicate(
+                delivery, log.getGlobalCheckpoint(), log.getRetentionFloor(), fromSeqNo, toSeqNo, keptRanges, batches));
+    }
+
+    @Override
+    public void onHistoryGone(long seqNo) {
+        health.markFailed("history at seqNo=" + seqNo + " was compacted");
+    }
+
+    @Override
+    public void onReadFailure(Exception failure) {
+        if (failure instanceof CorruptDataException corruption) {
+            throw corruption;
+        }
+        LOG.warn("shard {} cannot read history for {}", copy.getShardId(), peer.identity.nodeName(), failure);
+        health.markFailed("the primary cannot read its history: " + failure);
+    }
+
+    private void onReport(ToPrimary.Report report) {
+        if (stream != null || report.copyId() != peer.identity.copyId()) {
+            return;
+        }
+        long unreplayableSeqNo = log.getStore().getUnreplayableSeqNo();
+        if (report.historyId() != log.getHistoryId()) {
+            startFileCopy("historyId=" + report.historyId() + " differs from the primary's " + log.getHistoryId());
+        } else if (report.globalCheckpoint() < unreplayableSeqNo) {
+            startFileCopy("globalCheckpoint=" + report.globalCheckpoint()
+                    + " is below compacted history, which ends at seqNo=" + unreplayableSeqNo);
+        } else {
+            startReplay(report, unreplayableSeqNo);
+        }
+    }
+
+    private void startFileCopy(String fileCopyReason) {
+        if (peer.isRequired()) {
+            // A file copy discards the tail, which a candidate for promotion must never do.
+            health.markFailed(fileCopyReason);
+        } else if (snapshotSender == null) {
+            peer.retainedSeqNo = -1;
+            snapshotSender = new SnapshotSender(copy, fileCopyReason, this::sendMessage, this::onReadFailure);
+            quietSinceMillis = copy.getNowMillis();
+        } else if (copy.getNowMillis() - quietSinceMillis > Timeouts.STALL_MILLIS) {
+            // Too late for a duplicate of the first report: a compaction that was already running overtook the
+            // snapshot.
+            health.markFailed(fileCopyReason);
+        }
+    }
+
+    private void startReplay(ToPrimary.Report report, long unreplayableSeqNo) {
+        close();
+        long checkpoint = report.globalCheckpoint();
+        RangeSet heldSlots = RangeSet.copyOf(report.heldRanges());
+        heldSlots.addRange(0, checkpoint);
+        // The stream overlaps the copy's stable history, so that the copy can detect a conflict.
+        long firstSeqNo = Math.min(peer.isInSync() ? checkpoint + 1 : checkpoint, log.getGlobalCheckpoint() + 1);
+        stream = new HistoryStream(copy, this, Math.max(firstSeqNo, unreplayableSeqNo + 1), heldSlots);
+        durableSlots.addRange(0, checkpoint);
+        peer.retainedSeqNo = report.persistedGlobalCheckpoint();
+        windowBytes = report.windowBytes();
+        quietSinceMillis = copy.getNowMillis();
+    }
+
+    private void onAcknowledgment(ToPrimary.Acknowledgment acknowledgment) {
+        if (stream == null) {
+            return;
+        }
+        long previousCheckpoint = durableSlots.getCheckpoint();
+        acknowledgment.durableRanges().forEachRange(durableSlots::addRange);
+        peer.retainedSeqNo = Math.max(peer.retainedSeqNo, acknowledgment.persistedGlobalCheckpoint());
+        windowBytes = acknowledgment.windowBytes();
+        if (durableSlots.getCheckpoint() > previousCheckpoint) {
+            quietSinceMillis = copy.getNowMillis();
+        }
+    }
+
+    private void onGapReport(ToPrimary.GapReport report) {
+        RangeSet lostSlots = probedSlots;
+        if (stream == null || lostSlots == null || report.probeId() != probeId) {
+            return;
+        }
+        probedSlots = null;
+        quietSinceMillis = copy.getNowMillis();
+        reportedRetentionFloor = report.retentionFloor();
+        report.confirmedRanges().forEachRange(lostSlots::removeRange);
+        durableSlots.forEachRange(lostSlots::removeRange);
+        lostSlots.forEachRange(stream::resendRange);
+    }
+}

@@ -1,0 +1,221 @@
+package io.seqstore.replication.primary;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.Role;
+import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.log.RangeSet;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.retry.AttemptResult;
+import io.seqstore.replication.retry.WriteAttempt;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The primary of one term. Creating it is the promotion. */
+public final class PrimaryRole implements Role {
+    private static final Logger LOG = LoggerFactory.getLogger(PrimaryRole.class);
+
+    private final CopyContext copy;
+    private final CopyLog log;
+    private final long promotionSeqNo;
+    private final long promotionMillis;
+    private final long keptOperationCount;
+    private final String promotionReason;
+    private final ReplicationGroup group;
+    private final InSyncManager inSyncManager;
+    private final TermConfirmation confirmation;
+    private final WritePipeline writes;
+
+    /** The latest barrier of each reading node, this one included. */
+    private final Map<String, PendingBarrier> barriersByNode = new LinkedHashMap<>();
+
+    private Stage stage = Stage.PERSISTING_TERM;
+    private long lastWriteMillis;
+
+    private enum Stage {
+        PERSISTING_TERM,
+        RECONCILING,
+        ACTIVE
+    }
+
+    private record PendingBarrier(String nodeName, long incarnation, long sessionId, long barrierId, long round) {}
+
+    /** Adopts the metadata's term and history, keeps every operation, and voids what an earlier primary may have assigned. */
+    public PrimaryRole(CopyContext copy, String promotionReason) {
+        this.copy = copy;
+        this.log = copy.getLog();
+        this.promotionReason = promotionReason;
+        promotionMillis = copy.getNowMillis();
+        FaultPoints.hit("promotion.started");
+        log.raiseTerm(copy.getShard().primaryTerm(), copy.getShard().historyId());
+        RangeSet heldSlots = log.getHeldSlots();
+        promotionSeqNo =
+                log.getMaxSeqNo() + (log.getTerm() == 1 ? 0 : copy.getLimits().window());
+        keptOperationCount = heldSlots.sumOverRanges(log::keepOperations);
+        heldSlots.findGaps(log.getGlobalCheckpoint() + 1, promotionSeqNo).forEachRange(log::voidSlots);
+        copy.getRecovery().finishRecovery();
+        group = new ReplicationGroup(copy, promotionSeqNo);
+        inSyncManager = new InSyncManager(copy, group);
+        confirmation = new TermConfirmation(copy, group);
+        writes = new WritePipeline(copy, group, confirmation);
+        inSyncManager.applyMetadata();
+    }
+
+    public void enqueueWrite(WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback) {
+        lastWriteMillis = copy.getNowMillis();
+        writes.enqueueWrite(request, attempt, callback);
+    }
+
+    public void onPeerDisconnected(String nodeName) {
+        Peer peer = group.findPeer(nodeName);
+        if (peer != null && peer.session != null) {
+            peer.session.getHealth().markDisconnected();
+        }
+    }
+
+    @Override
+    public void onMessage(String senderNode, ShardMessage message) {
+        if (!(message.payload() instanceof ToPrimary payload)) {
+            return;
+        }
+        Peer peer = findPeerInSession(senderNode, message.replicaIncarnation(), message.sessionId());
+        if (peer != null) {
+            requireNonNull(peer.session).onMessage(payload);
+        }
+        if (payload instanceof ToPrimary.BarrierRequest request) {
+            addBarrier(senderNode, message.replicaIncarnation(), message.sessionId(), request.barrierId());
+        }
+    }
+
+    @Override
+    public void onMetadataChanged() {
+        inSyncManager.applyMetadata();
+    }
+
+    @Override
+    public void requestBarrier(long barrierId) {
+        addBarrier(copy.getNodeName(), copy.getIncarnation(), 0, barrierId);
+    }
+
+    @Override
+    public void flush() {
+        advanceStage();
+        if (stage != Stage.PERSISTING_TERM) {
+            log.advanceGlobalCheckpoint(group.computeGlobalCheckpoint());
+            log.setRetentionFloor(group.computeRetentionFloor());
+            if (stage == Stage.ACTIVE && !inSyncManager.isPausingWrites()) {
+                writes.executeQueuedWrites();
+            }
+            group.flushSessions();
+            confirmation.flush();
+            if (!writes.isIdle()) {
+                writes.completeWrites();
+            }
+            barriersByNode.values().removeIf(this::tryAnswerBarrier);
+        }
+        inSyncManager.flush();
+    }
+
+    @Override
+    public void tick() {
+        long nowMillis = copy.getNowMillis();
+        for (Peer peer : group.getPeers()) {
+            if (peer.session != null) {
+                peer.session.tick(confirmation.getRunningRound());
+            }
+        }
+        inSyncManager.sampleOwnDisk(promotionSeqNo);
+        confirmation.tick();
+        writes.failWritesDueBy(nowMillis, "no answer from all required copies within " + Timeouts.WRITE_MILLIS + " ms");
+        if (nowMillis - lastWriteMillis >= Timeouts.LAZY_PERSIST_MILLIS) {
+            log.persistState();
+        }
+    }
+
+    @Override
+    public boolean isIdle() {
+        return stage == Stage.ACTIVE
+                && !log.hasUnloggedState()
+                && writes.isIdle()
+                && confirmation.isIdle()
+                && inSyncManager.isIdle()
+                && group.isIdle();
+    }
+
+    @Override
+    public void close(String reason) {
+        writes.failWritesDueBy(Long.MAX_VALUE, reason);
+        group.getPeers().forEach(Peer::closeSession);
+    }
+
+    private void advanceStage() {
+        if (stage == Stage.PERSISTING_TERM && log.isTermPersisted() && log.getLocalCheckpoint() >= promotionSeqNo) {
+            stage = Stage.RECONCILING;
+            FaultPoints.hit("promotion.term_persisted");
+        }
+        if (stage == Stage.RECONCILING && group.areInSyncCopiesReconciled()) {
+            stage = Stage.ACTIVE;
+            FaultPoints.hit("promotion.reconciled");
+            LOG.info(
+                    "shard {} is primary in term {} after {} ms ({}): kept={}, voidedThrough={}, inSyncCopies={}",
+                    copy.getShardId(),
+                    log.getTerm(),
+                    copy.getNowMillis() - promotionMillis,
+                    promotionReason,
+                    keptOperationCount,
+                    promotionSeqNo,
+                    copy.getShard().inSyncCopies().size());
+        }
+    }
+
+    /** Answers count only from the incarnation that was admitted or is being admitted, in its present session. */
+    private @Nullable Peer findPeerInSession(String nodeName, long incarnation, long sessionId) {
+        Peer peer = group.findPeer(nodeName);
+        return peer != null
+                        && peer.identity.incarnation() == incarnation
+                        && peer.session != null
+                        && peer.session.getId() == sessionId
+                ? peer
+                : null;
+    }
+
+    private void addBarrier(String nodeName, long incarnation, long sessionId, long barrierId) {
+        PendingBarrier pending = barriersByNode.get(nodeName);
+        boolean repeated = pending != null && pending.incarnation() == incarnation && pending.barrierId() == barrierId;
+        long round = pending != null && repeated ? pending.round() : confirmation.requestRound();
+        barriersByNode.put(nodeName, new PendingBarrier(nodeName, incarnation, sessionId, barrierId, round));
+    }
+
+    /** Returns whether the barrier is finished. A replica that gets no answer asks again. */
+    private boolean tryAnswerBarrier(PendingBarrier barrier) {
+        if (!confirmation.isCompleted(barrier.round())) {
+            return false;
+        }
+        if (barrier.nodeName().equals(copy.getNodeName())) {
+            copy.getReads().onBarrierPassed(barrier.barrierId(), writes.getHighestAcknowledgedSeqNo());
+            return true;
+        }
+        Peer reader = findPeerInSession(barrier.nodeName(), barrier.incarnation(), barrier.sessionId());
+        ToReplica answer;
+        if (reader != null && reader.isInSync() && group.isReconciled(reader)) {
+            answer = new ToReplica.BarrierPassed(barrier.barrierId(), writes.getHighestAcknowledgedSeqNo());
+        } else if ((reader != null && reader.isRequired())
+                || copy.getShard().isInSync(barrier.nodeName(), barrier.incarnation())) {
+            return false;
+        } else {
+            answer = new ToReplica.BarrierDenied(barrier.barrierId());
+        }
+        copy.sendMessage(barrier.nodeName(), barrier.incarnation(), barrier.sessionId(), answer);
+        return true;
+    }
+}

@@ -1,0 +1,51 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.replication.copy.Timeouts;
+
+/** Measures, from samples taken at ticks, how long a counter has been behind its target. */
+final class ProgressMonitor {
+    private long lastValue;
+    private boolean behind;
+    private long progressMillis;
+    private long sampleMillis;
+
+    /** A past target. The time from {@link #markMillis} until the value reaches it is the lag. */
+    private long markedTarget;
+
+    private long markMillis;
+
+    /** The sum of the latest consecutive lags that each exceeded {@link Timeouts#LAG_MILLIS}. */
+    private long accumulatedLagMillis;
+
+    void addSample(long value, long target, long nowMillis) {
+        if (!behind || value != lastValue || value >= target) {
+            progressMillis = nowMillis;
+        }
+        if (!behind || value >= Math.min(markedTarget, target)) {
+            if (behind) {
+                long lagMillis = nowMillis - markMillis;
+                accumulatedLagMillis = lagMillis > Timeouts.LAG_MILLIS ? accumulatedLagMillis + lagMillis : 0;
+            }
+            markedTarget = target;
+            markMillis = nowMillis;
+        }
+        behind = value < target;
+        lastValue = value;
+        sampleMillis = nowMillis;
+    }
+
+    boolean isBehind() {
+        return behind;
+    }
+
+    /** Returns for how long the value has been behind without changing. */
+    long getStallMillis() {
+        return sampleMillis - progressMillis;
+    }
+
+    /** Returns whether the value stalled, or kept lagging, past its deadline. */
+    boolean isOverdue() {
+        return getStallMillis() >= Timeouts.STALL_MILLIS
+                || (behind && accumulatedLagMillis >= Timeouts.SUSTAINED_LAG_MILLIS);
+    }
+}

@@ -1,0 +1,52 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.Timeouts;
+import org.jspecify.annotations.Nullable;
+
+/** Judges in-sync copies by the metadata and by the primary's own observations. */
+final class RemovalPolicy {
+    private RemovalPolicy() {}
+
+    /**
+     * Why a copy should leave the in-sync set.
+     *
+     * @param permanent the copy cannot answer again in this session, so it is removed even below the minimum, which lets
+     *     reads continue
+     */
+    record Cause(String description, boolean permanent) {}
+
+    static @Nullable Cause findRemovalCause(CopyContext copy, Peer peer, PeerHealth health) {
+        NodeMetadata node = copy.getHost().getMetadata().findNode(peer.identity.nodeName());
+        AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
+        if (node == null || assigned == null) {
+            return new Cause("the copy is no longer assigned", true);
+        } else if (node.incarnation() != peer.identity.incarnation()) {
+            return new Cause("the node restarted", true);
+        } else if (health.getFailure() != null) {
+            return new Cause(health.getFailure(), true);
+        } else if (assigned.failed()) {
+            return new Cause("the copy reported itself unusable", true);
+        } else if (!node.isReachable()) {
+            // The controller's verdict alone can come from load, or from a partition that does not affect this shard.
+            return new Cause(
+                    "the node is absent", health.isDisconnected() || health.getStallMillis() >= Timeouts.LAG_MILLIS);
+        } else if (!node.isLive()) {
+            return new Cause("the node is stopping", false);
+        } else if (assigned.retiring()) {
+            return new Cause("the copy is retiring", false);
+        } else if (health.isDisconnected()) {
+            return new Cause("the connection closed", false);
+        } else if (health.isOverdue()) {
+            return new Cause("too slow, last progress " + health.getStallMillis() + " ms ago", false);
+        }
+        return null;
+    }
+
+    /** Returns whether a copy may count toward the minimum when another is removed. Copies often stall together. */
+    static boolean isResponsive(PeerHealth health) {
+        return health.getStallMillis() < Timeouts.STALL_MILLIS / 2;
+    }
+}

@@ -1,0 +1,61 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.replication.copy.BackgroundResource;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.port.FileSnapshot;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The source of a file copy: it pins a snapshot, offers it, and serves the chunks that the copy asks for. */
+final class SnapshotSender {
+    private final CopyContext copy;
+    private final Consumer<ToReplica> sender;
+    private final BackgroundResource<FileSnapshot> snapshot;
+    private ToReplica.@Nullable SnapshotOffer offer;
+    private long nextOfferMillis;
+    private long servedOffset = -1;
+    private int repeatCount;
+
+    SnapshotSender(CopyContext copy, String reason, Consumer<ToReplica> sender, Consumer<Exception> failureHandler) {
+        this.copy = copy;
+        this.sender = sender;
+        snapshot = new BackgroundResource<>(copy.getExecutor(), failureHandler);
+        snapshot.open(copy.getLog().getStore()::openSnapshot, opened -> {
+            FaultPoints.hit("file_copy.snapshot_opened");
+            offer = new ToReplica.SnapshotOffer(
+                    opened.getDescriptor(), opened.getTotalBytes(), opened.getFileCount(), reason);
+            sendOfferIfDue();
+        });
+    }
+
+    /** A repeated offer also makes a copy that has finished repeat its report. */
+    void sendOfferIfDue() {
+        if (offer != null && copy.getNowMillis() >= nextOfferMillis) {
+            nextOfferMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
+            sender.accept(offer);
+        }
+    }
+
+    void onChunkRequest(long offset) {
+        nextOfferMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
+        if (!snapshot.isReady()) {
+            return;
+        }
+        repeatCount = offset == servedOffset ? repeatCount + 1 : 0;
+        servedOffset = offset;
+        // On a slow link the chunk is still in transit, so repetitions are answered at doubling intervals.
+        if (Integer.bitCount(repeatCount) <= 1) {
+            int maxBytes = copy.getLimits().chunkBytes();
+            snapshot.runTask(
+                    source -> source.readChunk(offset, maxBytes),
+                    bytes -> sender.accept(new ToReplica.SnapshotChunk(offset, bytes)));
+        }
+    }
+
+    void close() {
+        snapshot.close();
+    }
+}

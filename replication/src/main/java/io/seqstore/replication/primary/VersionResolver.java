@@ -1,0 +1,245 @@
+package io.seqstore.replication.primary;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.batch.VersionType;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.batch.WriteResults;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.replication.port.StoredOperation;
+import io.seqstore.replication.port.UpdateFunction;
+import io.seqstore.replication.retry.WriteAttempt;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the items of one write request, in order, against the newest versions, and stamps the resulting batch. */
+final class VersionResolver {
+    private final CopyLog log;
+    private final UpdateFunction updateFunction;
+    private final RetryGuard retryGuard;
+    private final WriteRequest request;
+    private final WriteAttempt attempt;
+    private final WriteResults results;
+    private final List<StagedOperation> stagedOperations = new ArrayList<>();
+    private final Map<String, StagedOperation> stagedById;
+    private final BitSet answeredItems = new BitSet();
+    private final SourceReader requestReader = new SourceReader();
+    private final SourceReader historyReader = new SourceReader();
+    private boolean executedBefore;
+    private long observedSeqNo = -1;
+
+    /** An operation of the new batch. Its source is its item's unless {@code mergedSource} is set. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record StagedOperation(Operation operation, DocumentVersion version, byte @Nullable [] mergedSource) {}
+
+    private VersionResolver(CopyContext copy, RetryGuard retryGuard, WriteRequest request, WriteAttempt attempt) {
+        this.log = copy.getLog();
+        this.updateFunction = copy.getHost().getPorts().updateFunction();
+        this.retryGuard = retryGuard;
+        this.request = request;
+        this.attempt = attempt;
+        results = new WriteResults(request.getItemCount());
+        stagedById = HashMap.newHashMap(request.getItemCount());
+    }
+
+    /** The batch, if any, starts at {@code maxSeqNo + 1}. The log is not modified. */
+    static Resolution resolveRequest(
+            CopyContext copy, RetryGuard retryGuard, WriteRequest request, WriteAttempt attempt) {
+        CopyLog log = copy.getLog();
+        long mappingVersion = copy.getIndex().getMappingVersion();
+        long heldSeqNo = log.findRequest(request.getRequestId());
+        if (heldSeqNo < 0 && request.hasOnlyGeneratedIds()) {
+            long firstSeqNo = log.getMaxSeqNo() + 1;
+            return new Resolution(
+                    BatchBuilder.stampGenerated(request, log.getTerm(), firstSeqNo, mappingVersion),
+                    WriteResults.ofCreated(request.getItemCount(), log.getTerm(), firstSeqNo),
+                    false,
+                    -1);
+        }
+        VersionResolver resolver = new VersionResolver(copy, retryGuard, request, attempt);
+        if (heldSeqNo >= 0) {
+            resolver.recoverResults(heldSeqNo);
+        }
+        return resolver.resolveRemainingItems(mappingVersion);
+    }
+
+    /** Answers the items that an earlier attempt stored. */
+    private void recoverResults(long firstSeqNo) {
+        executedBefore = true;
+        observedSeqNo = firstSeqNo;
+        for (Batch batch : log.readBatches(firstSeqNo, firstSeqNo + request.getItemCount() - 1, Integer.MAX_VALUE)) {
+            for (int index = batch.findCeilingIndex(firstSeqNo); index < batch.getOperationCount(); index++) {
+                if (batch.getRequestId(index).equals(request.getRequestId())) {
+                    setStoredResult(batch.getOperation(index), batch.getTerm());
+                    answeredItems.set(batch.getItemIndex(index));
+                }
+            }
+        }
+        if (firstSeqNo <= log.getStore().getUnreplayableSeqNo()) {
+            for (int index = answeredItems.nextClearBit(0);
+                    index < request.getItemCount();
+                    index = answeredItems.nextClearBit(index)) {
+                failWithUnknownOutcome(index, "the result of the first attempt was compacted");
+                answeredItems.set(index);
+            }
+        }
+    }
+
+    private Resolution resolveRemainingItems(long mappingVersion) {
+        for (int index = answeredItems.nextClearBit(0);
+                index < request.getItemCount();
+                index = answeredItems.nextClearBit(index + 1)) {
+            resolveItem(index, request.getItem(index));
+        }
+        Batch batch = stagedOperations.isEmpty() ? null : buildBatch(mappingVersion);
+        return new Resolution(batch, results, stagedOperations.size() < request.getItemCount(), observedSeqNo);
+    }
+
+    private void resolveItem(int itemIndex, WriteItem item) {
+        String id = item.id();
+        if (id == null) {
+            stageOperation(itemIndex, item, null, null);
+            return;
+        }
+        StagedOperation staged = stagedById.get(id);
+        DocumentVersion current = staged != null ? staged.version() : log.findVersion(id);
+        if (current != null) {
+            observedSeqNo = Math.max(observedSeqNo, current.seqNo());
+        }
+        if (staged == null && retryGuard.mayDependOnRolledBackAttempt(attempt, current)) {
+            failWithUnknownOutcome(
+                    itemIndex, "the primary changed and the document was written since the first attempt");
+            return;
+        }
+        DocumentVersion live = current == null || current.deleted() ? null : current;
+        StoreException conflict = WriteConditions.findConflict(id, item, current);
+        if (conflict != null) {
+            results.setFailure(itemIndex, conflict);
+        } else if (item.action() == WriteAction.UPDATE) {
+            resolveUpdate(itemIndex, id, current, live == null ? null : readSource(live, staged));
+        } else if (item.action() == WriteAction.DELETE && live == null && item.versionType() == VersionType.INTERNAL) {
+            // An externally versioned delete stores its tombstone, which rejects older versions that arrive later.
+            results.setResult(
+                    itemIndex,
+                    WriteOutcome.NOT_FOUND,
+                    Operation.NO_SEQ_NO,
+                    log.getTerm(),
+                    WriteConditions.computeNextVersion(item, current));
+        } else {
+            stageOperation(itemIndex, item, current, null);
+        }
+    }
+
+    private void resolveUpdate(
+            int itemIndex, String id, @Nullable DocumentVersion current, byte @Nullable [] currentSource) {
+        byte[] mergedSource;
+        try {
+            mergedSource = updateFunction.applyUpdate(
+                    id,
+                    currentSource,
+                    requestReader.seek(request.getSources(), itemIndex).toByteArray());
+        } catch (RuntimeException failure) {
+            // A client's update body must fail only its own item, never the copy.
+            results.setFailure(itemIndex, StoreException.from(failure));
+            return;
+        }
+        if (mergedSource != null) {
+            stageOperation(itemIndex, request.getItem(itemIndex), current, mergedSource);
+        } else {
+            DocumentVersion unchanged = requireNonNull(current, "an update of a missing document cannot be a no-op");
+            results.setResult(itemIndex, WriteOutcome.NOOP, unchanged.seqNo(), unchanged.term(), unchanged.version());
+        }
+    }
+
+    private byte[] readSource(DocumentVersion live, @Nullable StagedOperation staged) {
+        if (staged == null) {
+            StoredOperation stored = log.getOperation(live.seqNo());
+            return historyReader.seek(stored.batch(), stored.operationIndex()).toByteArray();
+        }
+        byte[] mergedSource = staged.mergedSource();
+        return mergedSource != null
+                ? mergedSource
+                : historyReader
+                        .seek(request.getSources(), staged.operation().itemIndex())
+                        .toByteArray();
+    }
+
+    private void stageOperation(
+            int itemIndex, WriteItem item, @Nullable DocumentVersion current, byte @Nullable [] mergedSource) {
+        if (executedBefore) {
+            failWithUnknownOutcome(itemIndex, "the result of the first attempt was lost, and the document has changed");
+            return;
+        }
+        boolean isDelete = item.action() == WriteAction.DELETE;
+        Operation operation = new Operation(
+                log.getMaxSeqNo() + 1 + stagedOperations.size(),
+                isDelete ? OperationType.DELETE : OperationType.INDEX,
+                item.id(),
+                item.routing(),
+                WriteConditions.computeNextVersion(item, current),
+                current == null || current.deleted() ? Operation.NO_SEQ_NO : current.seqNo(),
+                request.getRequestId(),
+                itemIndex);
+        StagedOperation staged = new StagedOperation(
+                operation,
+                new DocumentVersion(operation.seqNo(), log.getTerm(), operation.version(), isDelete),
+                mergedSource);
+        stagedOperations.add(staged);
+        if (item.id() != null) {
+            stagedById.put(item.id(), staged);
+        }
+        setStoredResult(operation, log.getTerm());
+    }
+
+    private void setStoredResult(Operation operation, long term) {
+        boolean existed = operation.previousSeqNo() != Operation.NO_SEQ_NO;
+        WriteOutcome outcome = switch (operation.type()) {
+            case INDEX -> existed ? WriteOutcome.UPDATED : WriteOutcome.CREATED;
+            case DELETE -> existed ? WriteOutcome.DELETED : WriteOutcome.NOT_FOUND;
+        };
+        results.setResult(operation.itemIndex(), outcome, operation.seqNo(), term, operation.version());
+        observedSeqNo = Math.max(observedSeqNo, operation.seqNo());
+    }
+
+    private void failWithUnknownOutcome(int itemIndex, String detail) {
+        results.setFailure(
+                itemIndex,
+                StoreException.ofUnavailableShard("[" + request.getId(itemIndex) + "]: outcome unknown: " + detail));
+    }
+
+    private Batch buildBatch(long mappingVersion) {
+        BatchBuilder builder = new BatchBuilder(log.getTerm(), mappingVersion);
+        // The request's compressed blocks are reused unless most of their sources would be unreferenced.
+        long unchangedCount = stagedOperations.stream()
+                .filter(staged -> staged.mergedSource() == null)
+                .count();
+        boolean reuseBlocks = 2 * unchangedCount > request.getItemCount();
+        int firstSourceIndex = reuseBlocks ? builder.addBlocks(request.getSources()) : 0;
+        for (StagedOperation staged : stagedOperations) {
+            int itemIndex = staged.operation().itemIndex();
+            byte[] source = staged.mergedSource();
+            if (source == null && !reuseBlocks) {
+                source = requestReader.seek(request.getSources(), itemIndex).toByteArray();
+            }
+            builder.addOperation(
+                    staged.operation(),
+                    source == null ? firstSourceIndex + itemIndex : builder.addSource(source, 0, source.length));
+        }
+        return builder.build();
+    }
+}

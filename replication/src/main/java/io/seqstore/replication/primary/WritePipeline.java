@@ -1,0 +1,209 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.batch.WriteResults;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.log.RangeSet;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.port.ReplicationLimits;
+import io.seqstore.replication.retry.AttemptResult;
+import io.seqstore.replication.retry.WriteAttempt;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The writes of a primary: queued until the window admits them, stamped and sent, then answered. */
+final class WritePipeline {
+    /** What a queued item is assumed to occupy besides its source. */
+    private static final long ITEM_OVERHEAD_BYTES = 16;
+
+    private final CopyContext copy;
+    private final CopyLog log;
+    private final ReplicationGroup group;
+    private final TermConfirmation confirmation;
+    private final RetryGuard retryGuard;
+    private final ArrayDeque<QueuedWrite> queuedWrites = new ArrayDeque<>();
+
+    /** Writes whose items all stored an operation, by first sequence number. */
+    private final NavigableMap<Long, PendingWrite> awaitingReplication = new TreeMap<>();
+
+    /** Writes with a result that stores nothing. They wait for a barrier and for the global checkpoint. */
+    private final List<PendingWrite> awaitingBarrier = new ArrayList<>();
+
+    private long queuedBytes;
+    private long highestAcknowledgedSeqNo;
+
+    private record QueuedWrite(
+            WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback, long deadlineMillis) {
+        long estimateBytes() {
+            return request.getSources().getStoredBytes() + ITEM_OVERHEAD_BYTES * request.getItemCount();
+        }
+    }
+
+    private record PendingWrite(
+            WriteResults results, long lastSeqNo, long round, Consumer<AttemptResult> callback, long deadlineMillis) {}
+
+    /** Must be created at promotion, after the voids. */
+    WritePipeline(CopyContext copy, ReplicationGroup group, TermConfirmation confirmation) {
+        this.copy = copy;
+        this.log = copy.getLog();
+        this.group = group;
+        this.confirmation = confirmation;
+        retryGuard = new RetryGuard(log);
+        highestAcknowledgedSeqNo = log.getMaxSeqNo();
+    }
+
+    /** Returns a number that covers every write acknowledged, or shown by a read, in this or an earlier term. */
+    long getHighestAcknowledgedSeqNo() {
+        return Math.max(highestAcknowledgedSeqNo, log.getGlobalCheckpoint());
+    }
+
+    void enqueueWrite(WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback) {
+        ReplicationLimits limits = copy.getLimits();
+        if (request.getItemCount() < 1 || request.getItemCount() > limits.window()) {
+            callback.accept(new AttemptResult.Rejected(StoreException.ofIllegalArgument(
+                    "itemCount=" + request.getItemCount() + " is outside 1.." + limits.window())));
+        } else if (queuedBytes >= limits.maxQueuedWriteBytes()) {
+            callback.accept(new AttemptResult.Rejected(StoreException.ofOverload("shard " + copy.getShardId()
+                    + " has queuedBytes=" + queuedBytes + ", limit " + limits.maxQueuedWriteBytes())));
+        } else {
+            QueuedWrite write =
+                    new QueuedWrite(request, attempt, callback, copy.getNowMillis() + Timeouts.WRITE_MILLIS);
+            queuedWrites.add(write);
+            queuedBytes += write.estimateBytes();
+        }
+    }
+
+    void executeQueuedWrites() {
+        while (!queuedWrites.isEmpty() && copy.hasMinInSyncCopies()) {
+            QueuedWrite write = queuedWrites.getFirst();
+            if (log.getMaxSeqNo() + write.request().getItemCount()
+                    > log.getGlobalCheckpoint() + copy.getLimits().window()) {
+                return;
+            }
+            if (retryGuard.registerAttempt(write.request().getRequestId(), write.attempt())) {
+                // The write stays queued during resolution, so that it gets an answer if the copy fails there.
+                Resolution resolution =
+                        VersionResolver.resolveRequest(copy, retryGuard, write.request(), write.attempt());
+                executeWrite(dequeueWrite(), resolution);
+            } else {
+                dequeueWrite()
+                        .callback()
+                        .accept(new AttemptResult.Rejected(createFailure("a later attempt arrived first")));
+            }
+        }
+    }
+
+    void completeWrites() {
+        if (!copy.hasMinInSyncCopies()) {
+            failWritesDueBy(
+                    Long.MAX_VALUE,
+                    "inSyncCopies=" + copy.getShard().inSyncCopies().size() + " is below index.min_in_sync_copies="
+                            + copy.getMinInSyncCopies());
+            return;
+        }
+        completeReplicatedWrites(0, log.getGlobalCheckpoint());
+        if (!awaitingReplication.isEmpty()) {
+            group.findReplicatedSlots().forEachRange(this::completeReplicatedWrites);
+        }
+        awaitingBarrier.removeIf(write -> {
+            boolean passed = confirmation.isCompleted(write.round()) && write.lastSeqNo() <= log.getGlobalCheckpoint();
+            if (passed) {
+                write.callback().accept(new AttemptResult.Completed(write.results()));
+            }
+            return passed;
+        });
+    }
+
+    /** Rejects the queued writes, and abandons the stamped ones, whose deadline is at or before {@code millis}. */
+    void failWritesDueBy(long millis, String reason) {
+        while (!queuedWrites.isEmpty() && queuedWrites.getFirst().deadlineMillis() <= millis) {
+            dequeueWrite().callback().accept(new AttemptResult.Rejected(createFailure(reason)));
+        }
+        abandonWrites(awaitingReplication.values(), millis, reason);
+        abandonWrites(awaitingBarrier, millis, reason);
+    }
+
+    boolean isIdle() {
+        return queuedWrites.isEmpty() && awaitingReplication.isEmpty() && awaitingBarrier.isEmpty();
+    }
+
+    private void executeWrite(QueuedWrite write, Resolution resolution) {
+        Batch batch = resolution.batch();
+        if (batch == null || resolution.isRead()) {
+            awaitingBarrier.add(new PendingWrite(
+                    resolution.results(),
+                    resolution.observedSeqNo(),
+                    confirmation.requestRound(),
+                    write.callback(),
+                    write.deadlineMillis()));
+        } else {
+            awaitingReplication.put(
+                    batch.getFirstSeqNo(),
+                    new PendingWrite(
+                            resolution.results(), batch.getLastSeqNo(), 0, write.callback(), write.deadlineMillis()));
+        }
+        if (batch != null) {
+            ToReplica.Replicate replicate = new ToReplica.Replicate(
+                    ToReplica.Delivery.LIVE,
+                    log.getGlobalCheckpoint(),
+                    log.getRetentionFloor(),
+                    batch.getFirstSeqNo(),
+                    batch.getLastSeqNo(),
+                    new RangeSet(),
+                    List.of(batch));
+            for (Peer peer : group.getPeers()) {
+                if (peer.session != null) {
+                    peer.session.replicateBatch(replicate);
+                }
+            }
+            log.applyBatch(batch);
+        }
+    }
+
+    private void completeReplicatedWrites(long fromSeqNo, long toSeqNo) {
+        Iterator<PendingWrite> writes =
+                awaitingReplication.tailMap(fromSeqNo, true).values().iterator();
+        while (writes.hasNext()) {
+            PendingWrite write = writes.next();
+            if (write.lastSeqNo() > toSeqNo) {
+                return;
+            }
+            writes.remove();
+            highestAcknowledgedSeqNo = Math.max(highestAcknowledgedSeqNo, write.lastSeqNo());
+            write.callback().accept(new AttemptResult.Completed(write.results()));
+        }
+    }
+
+    private void abandonWrites(Collection<PendingWrite> writesByDeadline, long millis, String reason) {
+        Iterator<PendingWrite> writes = writesByDeadline.iterator();
+        while (writes.hasNext()) {
+            PendingWrite write = writes.next();
+            if (write.deadlineMillis() > millis) {
+                return;
+            }
+            writes.remove();
+            write.callback().accept(new AttemptResult.Uncertain(createFailure(reason)));
+        }
+    }
+
+    private QueuedWrite dequeueWrite() {
+        QueuedWrite write = queuedWrites.remove();
+        queuedBytes -= write.estimateBytes();
+        return write;
+    }
+
+    private StoreException createFailure(String reason) {
+        return StoreException.ofUnavailableShard(
+                "primary of shard " + copy.getShardId() + " on node " + copy.getNodeName() + ": " + reason);
+    }
+}

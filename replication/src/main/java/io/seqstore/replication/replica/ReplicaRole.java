@@ -1,0 +1,246 @@
+package io.seqstore.replication.replica;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.Role;
+import io.seqstore.replication.log.BatchSlices;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.log.HistoryConflictException;
+import io.seqstore.replication.log.RangeSet;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import org.jspecify.annotations.Nullable;
+
+/** A copy that follows the primary of one term: it applies ranges in any order and acknowledges what it has fsynced. */
+public final class ReplicaRole implements Role {
+    private final CopyContext copy;
+    private final CopyLog log;
+    private @Nullable Session session;
+    private long announcedGlobalCheckpoint = -1;
+
+    /** One reconciliation, opened by the primary. */
+    private static final class Session {
+        final long id;
+        final String primaryNode;
+        final ToReplica.Reconcile request;
+
+        @Nullable
+        SnapshotReceiver snapshotReceiver;
+
+        boolean reportDue;
+        RangeSet acknowledgedSlots = new RangeSet();
+        long acknowledgedPersistedCheckpoint = -1;
+
+        Session(long id, String primaryNode, ToReplica.Reconcile request) {
+            this.id = id;
+            this.primaryNode = primaryNode;
+            this.request = request;
+        }
+    }
+
+    public ReplicaRole(CopyContext copy) {
+        this.copy = copy;
+        this.log = copy.getLog();
+    }
+
+    /** Returns the highest session id seen in this term, or 0. */
+    public long getSessionId() {
+        return session == null ? 0 : session.id;
+    }
+
+    /** Returns whether a file copy is replacing the store, which must not be used meanwhile. */
+    public boolean isInstalling() {
+        return session != null && session.snapshotReceiver != null && session.snapshotReceiver.isInstalling();
+    }
+
+    @Override
+    public void onMessage(String senderNode, ShardMessage message) {
+        switch (message.payload()) {
+            case ToReplica.BarrierPassed passed ->
+                copy.getReads().onBarrierPassed(passed.barrierId(), passed.highestAcknowledgedSeqNo());
+            case ToReplica.BarrierDenied denied -> copy.getReads().onBarrierDenied(denied.barrierId());
+            case ToReplica payload -> {
+                if (payload instanceof ToReplica.Reconcile request && message.sessionId() > getSessionId()) {
+                    openSession(new Session(message.sessionId(), senderNode, request));
+                }
+                if (session != null && session.id == message.sessionId()) {
+                    onSessionMessage(session, payload);
+                }
+            }
+            case ToPrimary _ -> {}
+        }
+    }
+
+    @Override
+    public void requestBarrier(long barrierId) {
+        String primaryNode =
+                session != null ? session.primaryNode : copy.getShard().primaryNode();
+        if (primaryNode != null && !primaryNode.equals(copy.getNodeName())) {
+            copy.sendMessage(
+                    primaryNode, copy.getIncarnation(), getSessionId(), new ToPrimary.BarrierRequest(barrierId));
+        }
+    }
+
+    @Override
+    public void flush() {
+        log.advanceGlobalCheckpoint(announcedGlobalCheckpoint);
+        if (session == null || !log.isTermPersisted()) {
+            return;
+        }
+        if (session.reportDue) {
+            session.reportDue = false;
+            FaultPoints.hit("reconciliation.term_persisted");
+            sendToPrimary(
+                    session,
+                    new ToPrimary.Report(
+                            copy.getCopyId(),
+                            log.getHistoryId(),
+                            log.getGlobalCheckpoint(),
+                            log.getPersistedGlobalCheckpoint(),
+                            log.getHeldSlots(),
+                            getWindowBytes()));
+        }
+        if (log.getHistoryId() != session.request.historyId()) {
+            return;
+        }
+        acknowledgeDurableSlots(session);
+        if (copy.getRecovery().isRunning()
+                && copy.isInSync()
+                && log.getLocalCheckpoint() >= session.request.maxSeqNo()) {
+            FaultPoints.hit("reconciliation.finished");
+            copy.getRecovery().finishRecovery();
+        }
+    }
+
+    @Override
+    public void tick() {
+        if (session != null && session.snapshotReceiver != null) {
+            session.snapshotReceiver.requestChunkIfDue();
+        }
+    }
+
+    @Override
+    public boolean isIdle() {
+        return session == null || session.snapshotReceiver == null || session.snapshotReceiver.isInstalled();
+    }
+
+    @Override
+    public void close(String reason) {
+        if (session != null && session.snapshotReceiver != null) {
+            session.snapshotReceiver.close();
+        }
+    }
+
+    private void openSession(Session newSession) {
+        close("superseded by session " + newSession.id);
+        session = newSession;
+        ToReplica.Reconcile request = newSession.request;
+        if (request.historyId() == log.getHistoryId() && request.maxSeqNo() < log.getGlobalCheckpoint()) {
+            throw new HistoryConflictException("the primary's maxSeqNo=" + request.maxSeqNo()
+                    + " is below globalCheckpoint=" + log.getGlobalCheckpoint());
+        }
+        copy.getRecovery().beginRecovery(newSession.primaryNode, request.reason(), request.required());
+    }
+
+    private void onSessionMessage(Session current, ToReplica payload) {
+        switch (payload) {
+            case ToReplica.Reconcile _ -> current.reportDue = true;
+            case ToReplica.Replicate replicate -> {
+                applyAnnouncement(replicate.globalCheckpoint(), replicate.retentionFloor());
+                applyRange(replicate);
+            }
+            case ToReplica.Checkpoint checkpoint ->
+                applyAnnouncement(checkpoint.globalCheckpoint(), checkpoint.retentionFloor());
+            case ToReplica.Probe probe -> {
+                applyAnnouncement(probe.globalCheckpoint(), probe.retentionFloor());
+                log.persistState();
+                // Earlier acknowledgments may have been lost, so the next one repeats everything.
+                current.acknowledgedSlots = new RangeSet();
+                sendToPrimary(
+                        current,
+                        new ToPrimary.GapReport(probe.probeId(), log.getConfirmedSlots(), log.getRetentionFloor()));
+            }
+            case ToReplica.ConfirmTerm confirm -> sendToPrimary(current, new ToPrimary.TermConfirmed(confirm.round()));
+            case ToReplica.SnapshotOffer offer -> {
+                if (current.snapshotReceiver == null) {
+                    current.snapshotReceiver = new SnapshotReceiver(
+                            copy,
+                            offer,
+                            current.request.historyId(),
+                            request -> sendToPrimary(current, request),
+                            () -> {
+                                current.reportDue = true;
+                                current.acknowledgedSlots = new RangeSet();
+                            });
+                }
+                current.reportDue |= current.snapshotReceiver.isInstalled();
+            }
+            case ToReplica.SnapshotChunk chunk -> {
+                if (current.snapshotReceiver != null) {
+                    current.snapshotReceiver.onChunk(chunk);
+                }
+            }
+            case ToReplica.BarrierPassed _, ToReplica.BarrierDenied _ -> {}
+        }
+    }
+
+    private void applyAnnouncement(long globalCheckpoint, long retentionFloor) {
+        announcedGlobalCheckpoint = Math.max(announcedGlobalCheckpoint, globalCheckpoint);
+        log.advanceGlobalCheckpoint(announcedGlobalCheckpoint);
+        log.setRetentionFloor(retentionFloor);
+    }
+
+    /** Makes a range equal to the primary's: resend, keep, then roll back the rest. */
+    private void applyRange(ToReplica.Replicate replicate) {
+        RangeSet voids = replicate.keptRanges().findGaps(replicate.fromSeqNo(), replicate.toSeqNo());
+        long receivedCount = 0;
+        long receivedBytes = 0;
+        for (Batch batch : replicate.batches()) {
+            for (Batch slice : BatchSlices.sliceBatch(batch, replicate.fromSeqNo(), replicate.toSeqNo())) {
+                long storedCount = log.applyBatch(slice);
+                receivedCount += storedCount;
+                receivedBytes += storedCount > 0 ? slice.getEncodedLength() : 0;
+                voids.removeRange(slice.getFirstSeqNo(), slice.getLastSeqNo());
+            }
+        }
+        if (replicate.delivery() == ToReplica.Delivery.LIVE) {
+            return;
+        }
+        long keptCount = replicate.keptRanges().sumOverRanges(log::keepOperations);
+        long rolledBackCount = voids.sumOverRanges(log::voidSlots);
+        copy.getRecovery().countOperations(keptCount, rolledBackCount, receivedCount, receivedBytes);
+        if (rolledBackCount > 0) {
+            FaultPoints.hit("reconciliation.rolled_back");
+        }
+        FaultPoints.hit(
+                replicate.delivery() == ToReplica.Delivery.CATCH_UP
+                        ? "catch_up.range_applied"
+                        : "reconciliation.range_applied");
+    }
+
+    private void acknowledgeDurableSlots(Session current) {
+        RangeSet newSlots = new RangeSet();
+        log.getDurableSlots().forEachRange((from, to) -> {
+            if (!current.acknowledgedSlots.containsRange(from, to)) {
+                newSlots.addRange(from, to);
+            }
+        });
+        long persistedCheckpoint = log.getPersistedGlobalCheckpoint();
+        if (!newSlots.isEmpty()
+                || (persistedCheckpoint > current.acknowledgedPersistedCheckpoint && !log.hasPendingSync())) {
+            newSlots.forEachRange(current.acknowledgedSlots::addRange);
+            current.acknowledgedPersistedCheckpoint = persistedCheckpoint;
+            sendToPrimary(current, new ToPrimary.Acknowledgment(newSlots, persistedCheckpoint, getWindowBytes()));
+        }
+    }
+
+    private int getWindowBytes() {
+        return copy.getHost().getCatchUpWindowBytes(copy.getCatchUpWeight());
+    }
+
+    private void sendToPrimary(Session current, ToPrimary payload) {
+        copy.sendMessage(current.primaryNode, copy.getIncarnation(), current.id, payload);
+    }
+}

@@ -1,0 +1,122 @@
+package io.seqstore.replication.replica;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.replication.copy.BackgroundResource;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.port.CopyListener;
+import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.SnapshotInstaller;
+import java.util.function.Consumer;
+
+/** The target of a file copy: it pulls chunks at the host's rate limit, then installs them atomically. */
+final class SnapshotReceiver {
+    private final CopyContext copy;
+    private final long totalBytes;
+    private final long historyId;
+    private final Consumer<ToPrimary> sender;
+    private final Runnable onInstalled;
+    private final BackgroundResource<SnapshotInstaller> installer;
+    private Stage stage = Stage.RECEIVING;
+    private long nextOffset;
+    private long nextRequestMillis;
+
+    private enum Stage {
+        RECEIVING,
+        INSTALLING,
+        INSTALLED
+    }
+
+    SnapshotReceiver(
+            CopyContext copy,
+            ToReplica.SnapshotOffer offer,
+            long historyId,
+            Consumer<ToPrimary> sender,
+            Runnable onInstalled) {
+        this.copy = copy;
+        this.totalBytes = offer.totalBytes();
+        this.historyId = historyId;
+        this.sender = sender;
+        this.onInstalled = onInstalled;
+        installer = new BackgroundResource<>(copy.getExecutor(), failure -> {
+            throw new IllegalStateException("file copy failed: " + failure, failure);
+        });
+        copy.getRecovery().beginFileCopy(offer);
+        CopyStore store = copy.getLog().getStore();
+        installer.open(() -> store.beginInstall(offer.descriptor()), opened -> continueAt(opened.getNextOffset()));
+    }
+
+    void onChunk(ToReplica.SnapshotChunk chunk) {
+        if (isAwaitingChunk() && chunk.offset() == nextOffset) {
+            copy.getHost().chargeFileCopyBytes(chunk.bytes().length);
+            copy.getRecovery().countFileBytes(chunk.bytes().length);
+            installer.runTask(
+                    target -> {
+                        target.writeChunk(chunk.bytes());
+                        FaultPoints.hit("file_copy.chunk_written");
+                        return target.getNextOffset();
+                    },
+                    this::continueAt);
+        }
+    }
+
+    void requestChunkIfDue() {
+        if (isAwaitingChunk()
+                && copy.getNowMillis() >= nextRequestMillis
+                && !copy.getHost().isFileCopyThrottled()) {
+            nextRequestMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
+            sender.accept(new ToPrimary.ChunkRequest(nextOffset));
+        }
+    }
+
+    boolean isInstalling() {
+        return stage == Stage.INSTALLING;
+    }
+
+    boolean isInstalled() {
+        return stage == Stage.INSTALLED;
+    }
+
+    void close() {
+        installer.close();
+    }
+
+    private boolean isAwaitingChunk() {
+        return stage == Stage.RECEIVING && installer.isReady();
+    }
+
+    private void continueAt(long offset) {
+        nextOffset = offset;
+        nextRequestMillis = 0;
+        if (offset < totalBytes) {
+            requestChunkIfDue();
+        } else {
+            installSnapshot();
+        }
+    }
+
+    private void installSnapshot() {
+        stage = Stage.INSTALLING;
+        CopyLog log = copy.getLog();
+        CopyListener listener = copy.getHost().getPorts().listener();
+        copy.getReads().failAllReads("the copy is installing a file copy");
+        listener.onCopyClosed(copy.getShardId(), CopyListener.CloseReason.REPLACED);
+        installer.runTask(
+                target -> {
+                    FaultPoints.hit("file_copy.before_install");
+                    target.commit(historyId);
+                    FaultPoints.hit("file_copy.installed");
+                    return target;
+                },
+                _ -> {
+                    stage = Stage.INSTALLED;
+                    log.loadFromStore();
+                    copy.getRecovery().finishFileCopy();
+                    listener.onCopyOpened(copy.getShardId(), log.getStore(), log.getGlobalCheckpoint());
+                    onInstalled.run();
+                });
+    }
+}

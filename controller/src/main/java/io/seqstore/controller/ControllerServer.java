@@ -1,0 +1,281 @@
+package io.seqstore.controller;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.ControlThreads;
+import io.seqstore.controller.protocol.ControllerMembership;
+import io.seqstore.controller.protocol.Heartbeat;
+import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.controller.raft.AppliedState;
+import io.seqstore.controller.raft.RaftNode;
+import io.seqstore.controller.raft.RaftOptions;
+import io.seqstore.controller.server.CommandQueue;
+import io.seqstore.controller.server.FailureDetector;
+import io.seqstore.controller.server.MetadataPublisher;
+import io.seqstore.controller.server.NodeChangeLog;
+import io.seqstore.controller.state.Command;
+import io.seqstore.transport.Disconnection;
+import io.seqstore.transport.InboundMessage;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The controller role of a node. Its state is confined to the {@code controller} thread. */
+public final class ControllerServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerServer.class);
+    private static final int TICKS_PER_SECOND = (int) (1_000 / FailureDetector.TICK_MILLIS);
+
+    private final ScheduledExecutorService executor = ControlThreads.createExecutor("controller");
+    private final Transport transport;
+    private final String nodeName;
+    private final Duration nodeTimeout;
+    private final RaftNode raft;
+    private final CommandQueue commandQueue;
+    private final FailureDetector failureDetector;
+    private final MetadataPublisher publisher = new MetadataPublisher();
+    private final CompletableFuture<?> started;
+    private volatile AppliedState state = AppliedState.INITIAL;
+    private long leaderTerm;
+    private long witnessedIndex = -1;
+    private long tickCount;
+    private boolean stateChangeInFlight;
+
+    private ControllerServer(Settings settings, Transport transport, int snapshotInterval) {
+        this.transport = transport;
+        nodeName = settings.get(NodeSettings.NODE_NAME);
+        nodeTimeout = settings.get(ControllerSettings.NODE_TIMEOUT);
+        var options = new RaftOptions(
+                nodeName,
+                settings.get(NodeSettings.PATH_DATA).resolve("controller"),
+                ControllerSettings.getControllers(settings, transport),
+                settings.get(ControllerSettings.REJOIN_TIMEOUT),
+                snapshotInterval);
+        raft = new RaftNode(options, transport, new RaftListener());
+        commandQueue = new CommandQueue(raft, executor);
+        failureDetector = new FailureDetector(nodeTimeout.toMillis());
+        started = raft.start();
+    }
+
+    /** Starts the controller in {@code path.data/controller}, without waiting. The caller must hold the directory lock. */
+    public static ControllerServer start(Settings settings, Transport transport) {
+        return start(settings, transport, RaftOptions.DEFAULT_SNAPSHOT_INTERVAL);
+    }
+
+    static ControllerServer start(Settings settings, Transport transport, int snapshotInterval) {
+        ControllerServer server = new ControllerServer(settings, transport, snapshotInterval);
+        server.registerHandler(MessageTypes.HEARTBEAT, server::handleHeartbeat);
+        server.registerHandler(MessageTypes.POLL_METADATA, server.publisher::handlePoll);
+        server.registerHandler(MessageTypes.SUBMIT_COMMANDS, server::handleCommands);
+        server.registerHandler(MessageTypes.CHANGE_VOTERS, server::handleVoterChange);
+        transport.addDisconnectListener(server::probeDisconnectedNode);
+        ControlThreads.scheduleRepeated(server.executor, FailureDetector.TICK_MILLIS, server::runTick);
+        return server;
+    }
+
+    /** Completes when the Raft log is open. It fails if the directory is unusable, and the process must then exit. */
+    public CompletableFuture<?> getStartup() {
+        return started;
+    }
+
+    /** Transfers the leadership, if this controller has it, and stops. Call it before closing the transport. */
+    @Override
+    public void close() {
+        transferLeadership().handle((ignored, failure) -> true).join();
+        executor.shutdownNow();
+        raft.close();
+    }
+
+    private CompletableFuture<?> transferLeadership() {
+        List<ControllerAddress> voters = raft.getLeaderTerm() > 0 ? raft.getVoters() : List.of();
+        for (ControllerAddress voter : voters) {
+            NodeMetadata node = state.metadata().findNode(voter.name());
+            if (node != null && node.isLive() && !voter.name().equals(nodeName)) {
+                return raft.transferLeadership(voter.name());
+            }
+        }
+        return CompletableFuture.completedFuture(false);
+    }
+
+    private void registerHandler(int messageType, Consumer<InboundMessage> handler) {
+        transport.registerHandler(
+                messageType,
+                message -> executor.execute(() -> {
+                    try {
+                        handler.accept(message);
+                    } catch (RuntimeException e) {
+                        message.respondWithFailure(e);
+                    }
+                }));
+    }
+
+    private void handleHeartbeat(InboundMessage message) {
+        Heartbeat heartbeat = Heartbeat.readFrom(message.getPayload());
+        witnessedIndex = raft.recordWitnessedIndex(heartbeat.witnessedRaftIndex());
+        failureDetector.recordHeartbeat(message.getSender(), heartbeat);
+        if (heartbeat.stopping()) {
+            proposeStateChanges();
+        }
+    }
+
+    private void handleCommands(InboundMessage message) {
+        requireLeadership();
+        List<Command> commands = message.getPayload().readList(Command::readFrom);
+        if (commands.getFirst() instanceof Command.RegisterNode) {
+            // The old-disk check then compares with the last heartbeat of the previous incarnation.
+            proposeCommands(failureDetector.collectLogPositions());
+        }
+        message.respondWhenComplete(commandQueue.submitCommands(commands));
+    }
+
+    private void handleVoterChange(InboundMessage message) {
+        requireLeadership();
+        String addedAddress = message.getPayload().readOptionalString();
+        String removedName = message.getPayload().readOptionalString();
+        Map<String, ControllerAddress> voters = new TreeMap<>();
+        Stream.concat(raft.getVoters().stream(), Stream.ofNullable(addedAddress).map(ControllerAddress::parse))
+                .filter(voter -> !voter.name().equals(removedName))
+                .forEach(voter -> voters.put(voter.name(), voter));
+        var membership = new ControllerMembership(nodeName, List.copyOf(voters.values()));
+        if (membership.voters().equals(raft.getVoters())) {
+            message.respond(membership.encode());
+            return;
+        }
+        long liveCount = state.metadata().getNodes().stream()
+                .filter(node -> node.isLive() && voters.containsKey(node.name()))
+                .count();
+        if (liveCount <= voters.size() / 2) {
+            throw StoreException.ofIllegalArgument("only " + liveCount + " of the resulting controllers "
+                    + voters.keySet() + " are live, which is not a majority");
+        }
+        message.respondWhenComplete(raft.setVoters(membership.voters()).thenApply(ignored -> membership.encode()));
+    }
+
+    private void requireLeadership() {
+        if (leaderTerm == 0) {
+            throw raft.createUnavailableError("it is not the leader");
+        }
+    }
+
+    /** A closed connection may be a stale one, so the node is absent only if it also fails a ping. */
+    private void probeDisconnectedNode(Disconnection disconnection) {
+        if (!disconnection.inbound() || disconnection.lane() != Lane.CONTROL) {
+            return;
+        }
+        for (NodeMetadata node : state.metadata().getNodes()) {
+            if (node.transportEndpoint().equals(disconnection.endpoint())) {
+                transport
+                        .request(
+                                node.transportEndpoint(),
+                                Lane.CONTROL,
+                                MessageTypes.PING,
+                                new WireWriter(0),
+                                nodeTimeout)
+                        .whenCompleteAsync(
+                                (response, failure) -> {
+                                    if (failure != null) {
+                                        failureDetector.recordDisconnection(node);
+                                        raft.handleNodeDisconnected(node.name());
+                                        proposeStateChanges();
+                                    }
+                                },
+                                executor);
+            }
+        }
+    }
+
+    private void runTick() {
+        failureDetector.advanceTick();
+        updateLeadership();
+        if (++tickCount % TICKS_PER_SECOND != 0) {
+            return;
+        }
+        publisher.expirePolls();
+        if (leaderTerm > 0) {
+            proposeCommands(failureDetector.collectLogPositions());
+        } else if (tickCount % (10L * TICKS_PER_SECOND) == 0
+                && raft.getLeaderTerm() > 0
+                && state.raftIndex() < witnessedIndex) {
+            LOG.error(
+                    "not serving metadata: a node has seen raftIndex={}, but this controller's log ends at {}",
+                    witnessedIndex,
+                    state.raftIndex());
+        }
+    }
+
+    private void updateLeadership() {
+        long term = state.raftIndex() < witnessedIndex ? 0 : raft.getLeaderTerm();
+        if (term != leaderTerm) {
+            LOG.info(
+                    term > 0 ? "controller [{}] leads term {}" : "controller [{}] no longer leads term {}",
+                    nodeName,
+                    Math.max(term, leaderTerm));
+            leaderTerm = term;
+            publisher.setLeaderTerm(term);
+            if (term > 0) {
+                failureDetector.beginLeadership(state.metadata());
+            }
+        }
+        proposeStateChanges();
+    }
+
+    private void proposeStateChanges() {
+        if (leaderTerm == 0 || stateChangeInFlight) {
+            return;
+        }
+        List<Command> commands = failureDetector.computeStateChanges(state.metadata());
+        long nowMillis = FaultPoints.getWallClockMillis();
+        if (state.metadata().getClusterUuid().isEmpty()) {
+            commands.add(new Command.InitializeCluster(UUID.randomUUID().toString()));
+        } else if (nowMillis >= state.nextDeadlineMillis() || nowMillis < state.timeMillis()) {
+            commands.add(new Command.Tick());
+        }
+        if (!commands.isEmpty()) {
+            stateChangeInFlight = true;
+            commandQueue
+                    .submitCommands(commands)
+                    .whenComplete((ignored, failure) -> stateChangeInFlight = false)
+                    .thenRun(this::proposeStateChanges);
+        }
+    }
+
+    private void proposeCommands(List<Command> commands) {
+        if (!commands.isEmpty()) {
+            commandQueue.submitCommands(commands);
+        }
+    }
+
+    private final class RaftListener implements RaftNode.Listener {
+        @Override
+        public void onStateApplied(AppliedState applied) {
+            executor.execute(() -> {
+                ClusterMetadata previous = state.metadata();
+                state = applied;
+                publisher.publishState(applied);
+                if (leaderTerm > 0 && applied.delta() != null) {
+                    NodeChangeLog.logChanges(previous, applied.delta());
+                }
+            });
+        }
+
+        @Override
+        public void onLeaderReady() {
+            executor.execute(ControllerServer.this::updateLeadership);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.seqstore.controller;
+
+import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Quantities;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+
+/** The node settings of the controller module. They take effect on controller nodes. */
+public final class ControllerSettings {
+    public static final Setting<Duration> NODE_TIMEOUT =
+            new Setting<>("cluster.node_timeout", "1500ms", ControllerSettings::parseNodeTimeout);
+
+    /** How long a restarted controller with an intact disk waits for all other controllers. -1 waits for ever. */
+    public static final Setting<Duration> REJOIN_TIMEOUT =
+            Setting.ofDuration("cluster.controller_rejoin_timeout", "5s");
+
+    /** How long node membership must be unchanged before copies and primaries move for balance. -1 disables it. */
+    public static final Setting<Duration> REBALANCE_DELAY = Setting.ofDuration("cluster.rebalance.delay", "60s");
+
+    public static final Setting<Integer> LOW_WATERMARK_PERCENT =
+            Setting.ofInt("cluster.disk.low_watermark_percent", 85, 0, 100);
+    public static final Setting<Integer> HIGH_WATERMARK_PERCENT =
+            Setting.ofInt("cluster.disk.high_watermark_percent", 90, 0, 100);
+
+    public static final List<Setting<?>> ALL =
+            List.of(NODE_TIMEOUT, REJOIN_TIMEOUT, REBALANCE_DELAY, LOW_WATERMARK_PERCENT, HIGH_WATERMARK_PERCENT);
+
+    private ControllerSettings() {}
+
+    private static Duration parseNodeTimeout(String text) {
+        Duration timeout = Quantities.parseDuration(text);
+        if (timeout.toSeconds() < 1) {
+            throw new IllegalArgumentException("expected at least 1s");
+        }
+        return timeout;
+    }
+
+    /** Returns {@code cluster.controllers}, or only this node if that is empty. */
+    static List<ControllerAddress> getControllers(Settings settings, Transport transport) {
+        List<ControllerAddress> controllers = settings.get(NodeSettings.CLUSTER_CONTROLLERS);
+        return controllers.isEmpty()
+                ? List.of(new ControllerAddress(settings.get(NodeSettings.NODE_NAME), transport.getLocalEndpoint()))
+                : controllers;
+    }
+}

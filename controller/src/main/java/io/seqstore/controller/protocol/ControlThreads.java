@@ -1,0 +1,39 @@
+package io.seqstore.controller.protocol;
+
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates the single-threaded executors of the controller and its client. */
+public final class ControlThreads {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlThreads.class);
+
+    private ControlThreads() {}
+
+    /** After shutdown, the executor discards tasks. */
+    public static ScheduledExecutorService createExecutor(String threadName) {
+        return new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy()) {
+            @Override
+            public void execute(Runnable task) {
+                super.execute(() -> runLogged(task));
+            }
+        };
+    }
+
+    /** Runs {@code task} now and then periodically, also after it throws. */
+    public static void scheduleRepeated(ScheduledExecutorService executor, long intervalMillis, Runnable task) {
+        executor.scheduleWithFixedDelay(() -> runLogged(task), 0, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            LOG.error("task failed on thread [{}]", Thread.currentThread().getName(), e);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package io.seqstore.controller.protocol;
+
+import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.List;
+
+/** The voting controllers, as their leader knows them. */
+public record ControllerMembership(String leaderName, List<ControllerAddress> voters) {
+    public static ControllerMembership readFrom(WireReader reader) {
+        return new ControllerMembership(
+                reader.readString(), reader.readList(input -> ControllerAddress.parse(input.readString())));
+    }
+
+    public WireWriter encode() {
+        return new WireWriter()
+                .writeString(leaderName)
+                .writeCollection(voters, (voter, output) -> output.writeString(voter.toString()));
+    }
+}

@@ -1,0 +1,18 @@
+package io.seqstore.controller.protocol;
+
+/** The transport message types of the controller module. All use the CONTROL lane. */
+public final class MessageTypes {
+    public static final int HEARTBEAT = 1;
+    public static final int POLL_METADATA = 2;
+    public static final int SUBMIT_COMMANDS = 3;
+    public static final int PING = 4;
+    public static final int REPORT_USAGE = 5;
+    public static final int CHANGE_VOTERS = 6;
+    public static final int RAFT_STATUS = 10;
+    public static final int RAFT_REQUEST_VOTE = 11;
+    public static final int RAFT_APPEND_ENTRIES = 12;
+    public static final int RAFT_INSTALL_SNAPSHOT = 13;
+    public static final int RAFT_START_ELECTION = 14;
+
+    private MessageTypes() {}
+}

@@ -1,0 +1,211 @@
+package io.seqstore.controller.raft;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.transport.Transport;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the Ratis server, from opening its directory until it closes or fails. Thread-safe. */
+final class RaftMember implements AutoCloseable {
+    private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+    private static final long TRANSFER_TIMEOUT_MILLIS = 1_000;
+
+    private final RaftOptions options;
+    private final RaftPeerId peerId;
+    private final ClientId clientId =
+            ClientId.valueOf(new UUID(1, ThreadLocalRandom.current().nextLong()));
+    private final Map<String, Endpoint> knownEndpoints = new ConcurrentHashMap<>();
+    private final AtomicLong termToEnd = new AtomicLong(-1);
+    private final LongSupplier witnessedIndex;
+    private final RejoinGate gate;
+    private final RatisStateMachine stateMachine;
+    private final TransportRpc rpc;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+
+    RaftMember(
+            RaftOptions options,
+            Transport transport,
+            RaftNode.Listener listener,
+            LongSupplier witnessedIndex,
+            boolean truncateCorruptLog)
+            throws IOException {
+        this.options = options;
+        this.witnessedIndex = witnessedIndex;
+        peerId = RaftPeerId.valueOf(options.nodeName());
+        gate = new RejoinGate(new DirectoryFingerprint(options.directory()).isIntact());
+        stateMachine = new RatisStateMachine(listener);
+        rpc = new TransportRpc(transport, this);
+        Parameters parameters = new Parameters();
+        parameters.put(TransportRpcType.PARAMETER_KEY, rpc, TransportRpc.class);
+        server = RaftServer.newBuilder()
+                .setServerId(peerId)
+                .setGroup(RaftGroup.valueOf(GROUP_ID, registerPeers(options.initialVoters())))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(options.createProperties(truncateCorruptLog))
+                .setParameters(parameters)
+                .setStateMachine(stateMachine)
+                .build();
+        try {
+            division = server.getDivision(GROUP_ID);
+            server.start();
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    RaftServer getServer() {
+        return server;
+    }
+
+    TransportRpc getRpc() {
+        return rpc;
+    }
+
+    RejoinGate getGate() {
+        return gate;
+    }
+
+    DivisionInfo getInfo() {
+        return division.getInfo();
+    }
+
+    boolean hasFailed() {
+        return stateMachine.hasLogFailed() || !getInfo().isAlive();
+    }
+
+    TermIndex getLastEntry() {
+        TermIndex logEntry =
+                Objects.requireNonNullElse(division.getRaftLog().getLastEntryTermIndex(), VoterStatus.NO_ENTRY);
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        return snapshot != null && snapshot.getIndex() > logEntry.getIndex() ? snapshot.getTermIndex() : logEntry;
+    }
+
+    List<ControllerAddress> getVoters() {
+        return division.getRaftConf().getAllPeers().stream()
+                .map(peer -> new ControllerAddress(
+                        peer.getId().toString(),
+                        knownEndpoints.getOrDefault(peer.getId().toString(), Endpoint.parse(peer.getAddress()))))
+                .sorted(Comparator.comparing(ControllerAddress::name))
+                .toList();
+    }
+
+    List<ControllerAddress> getOtherVoters() {
+        return getVoters().stream()
+                .filter(voter -> !voter.name().equals(options.nodeName()))
+                .toList();
+    }
+
+    @Nullable
+    Endpoint findEndpoint(String voterName) {
+        Endpoint endpoint = knownEndpoints.get(voterName);
+        return endpoint != null
+                ? endpoint
+                : getVoters().stream()
+                        .filter(voter -> voter.name().equals(voterName))
+                        .map(ControllerAddress::endpoint)
+                        .findAny()
+                        .orElse(null);
+    }
+
+    boolean acceptsCandidate(long term, boolean preVote, TermIndex lastEntry) {
+        return gate.acceptsCandidate(term, preVote, lastEntry) && lastEntry.getIndex() >= witnessedIndex.getAsLong();
+    }
+
+    CompletableFuture<RaftClientReply> appendEntry(WireWriter entry) throws IOException {
+        return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(peerId)
+                .setGroupId(GROUP_ID)
+                .setCallId(CallId.getAndIncrement())
+                .setMessage(RatisStateMachine.toMessage(entry))
+                .setType(RaftClientRequest.writeRequestType())
+                .build());
+    }
+
+    CompletableFuture<RaftClientReply> setVoters(List<ControllerAddress> voters) throws IOException {
+        return server.setConfigurationAsync(new SetConfigurationRequest(
+                clientId, peerId, GROUP_ID, CallId.getAndIncrement(), registerPeers(voters)));
+    }
+
+    /** With a null {@code successorName}, the leader only steps down. */
+    CompletableFuture<RaftClientReply> transferLeadership(@Nullable String successorName) throws IOException {
+        return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                clientId,
+                peerId,
+                GROUP_ID,
+                CallId.getAndIncrement(),
+                successorName == null ? null : RaftPeerId.valueOf(successorName),
+                TRANSFER_TIMEOUT_MILLIS));
+    }
+
+    /** Starts an election at once, as if {@code leaderId} had transferred its leadership to this controller. */
+    void startElection(RaftPeerId leaderId) throws IOException {
+        var header = RaftRpcRequestProto.newBuilder()
+                .setRequestorId(leaderId.toByteString())
+                .setReplyId(peerId.toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID));
+        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderLastEntry(getLastEntry().toProto())
+                .build());
+    }
+
+    void requestNewTerm(long presentTerm) {
+        termToEnd.set(presentTerm);
+    }
+
+    void startRequestedTerm() throws IOException {
+        if (termToEnd.getAndSet(-1) == getInfo().getCurrentTerm() && getInfo().isLeader()) {
+            transferLeadership(null).join();
+            startElection(peerId);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+
+    private List<RaftPeer> registerPeers(List<ControllerAddress> voters) {
+        voters.forEach(voter -> knownEndpoints.put(voter.name(), voter.endpoint()));
+        return voters.stream()
+                .map(voter -> RaftPeer.newBuilder()
+                        .setId(voter.name())
+                        .setAddress(voter.endpoint().toString())
+                        .build())
+                .toList();
+    }
+}

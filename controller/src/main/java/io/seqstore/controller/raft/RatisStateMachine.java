@@ -1,0 +1,125 @@
+package io.seqstore.controller.raft;
+
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.StateFile;
+import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.CommandResult;
+import io.seqstore.controller.state.ControllerStateMachine;
+import java.io.File;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@link ControllerStateMachine} inside Ratis. A log entry is a time and a list of commands; its reply is the
+ * resulting metadata version and the list of results.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final RaftNode.Listener listener;
+    private ControllerStateMachine state = new ControllerStateMachine();
+    private volatile boolean logFailed;
+
+    RatisStateMachine(RaftNode.Listener listener) {
+        this.listener = listener;
+    }
+
+    boolean hasLogFailed() {
+        return logFailed;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        reinitialize();
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        WireReader reader =
+                new WireReader(entry.getStateMachineLogEntry().getLogData().toByteArray());
+        ControllerStateMachine.Outcome outcome =
+                state.applyCommands(reader.readLong(), reader.readList(Command::readFrom));
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        publishState(entry.getIndex(), outcome.delta());
+        WireWriter reply = new WireWriter()
+                .writeVarLong(state.getMetadata().getVersion())
+                .writeCollection(outcome.results(), CommandResult::writeTo);
+        return CompletableFuture.completedFuture(toMessage(reply));
+    }
+
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex lastApplied = getLastAppliedTermIndex();
+        File file = storage.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
+        StateFile.writeFile(file.toPath(), state::writeSnapshot);
+        FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, lastApplied));
+        return lastApplied.getIndex();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        listener.onLeaderReady();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        logFailed = true;
+    }
+
+    static Message toMessage(WireWriter writer) {
+        return Message.valueOf(ByteString.copyFrom(writer.getBuffer(), 0, writer.getLength()));
+    }
+
+    private void loadSnapshot() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        if (snapshot != null) {
+            state = ControllerStateMachine.readSnapshot(
+                    StateFile.readFile(snapshot.getFile().getPath()));
+            setLastAppliedTermIndex(snapshot.getTermIndex());
+            publishState(snapshot.getIndex(), null);
+        }
+    }
+
+    private void publishState(long raftIndex, @Nullable MetadataDelta delta) {
+        listener.onStateApplied(new AppliedState(
+                raftIndex, state.getMetadata(), delta, state.getTimeMillis(), state.computeNextDeadlineMillis()));
+    }
+}

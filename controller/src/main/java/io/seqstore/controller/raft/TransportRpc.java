@@ -1,0 +1,172 @@
+package io.seqstore.controller.raft;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Carries Ratis's messages over the node transport, which gives them its port, TLS and cluster check. */
+final class TransportRpc implements RaftServerRpc {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Transport transport;
+    private final RaftMember member;
+    private final Map<ByteString, TermIndex> acknowledgedEntries = new ConcurrentHashMap<>();
+
+    TransportRpc(Transport transport, RaftMember member) {
+        this.transport = transport;
+        this.member = member;
+    }
+
+    /** Passes a received message to Ratis, and blocks until it replies. */
+    MessageLite handleRequest(int messageType, byte[] bytes) throws IOException {
+        RaftServer server = member.getServer();
+        return switch (messageType) {
+            case MessageTypes.RAFT_REQUEST_VOTE ->
+                server.requestVote(checkCandidate(RequestVoteRequestProto.parseFrom(bytes)));
+            case MessageTypes.RAFT_APPEND_ENTRIES -> {
+                var request = AppendEntriesRequestProto.parseFrom(bytes);
+                checkLeader(request.getLeaderTerm());
+                yield server.appendEntries(request);
+            }
+            case MessageTypes.RAFT_INSTALL_SNAPSHOT -> {
+                var request = InstallSnapshotRequestProto.parseFrom(bytes);
+                checkLeader(request.getLeaderTerm());
+                yield server.installSnapshot(request);
+            }
+            default -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(bytes));
+        };
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        return RequestVoteReplyProto.parseFrom(
+                sendRequest(MessageTypes.RAFT_REQUEST_VOTE, request.getServerRequest(), checkCandidate(request)));
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        var reply = AppendEntriesReplyProto.parseFrom(
+                sendRequest(MessageTypes.RAFT_APPEND_ENTRIES, request.getServerRequest(), request));
+        ByteString follower = request.getServerRequest().getReplyId();
+        TermIndex lastEntry = TermIndex.valueOf(request.getLeaderTerm(), reply.getNextIndex() - 1);
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            long matchIndex = request.getEntriesCount() > 0
+                    ? request.getEntries(request.getEntriesCount() - 1).getIndex()
+                    : request.getPreviousLog().getIndex();
+            acknowledgedEntries.put(follower, TermIndex.valueOf(request.getLeaderTerm(), matchIndex));
+        } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && lastEntry.compareTo(acknowledgedEntries.getOrDefault(follower, lastEntry)) < 0) {
+            // Within a term, Ratis never lowers a follower's match index, so it would not resend the lost entries.
+            member.requestNewTerm(request.getLeaderTerm());
+            throw new IOException("controller [" + follower.toStringUtf8() + "] lost acknowledged log entries");
+        }
+        return reply;
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(
+                sendRequest(MessageTypes.RAFT_INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return StartLeaderElectionReplyProto.parseFrom(
+                sendRequest(MessageTypes.RAFT_START_ELECTION, request.getServerRequest(), request));
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return InetSocketAddress.createUnresolved(
+                transport.getLocalEndpoint().host(),
+                transport.getLocalEndpoint().port());
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new TransportRpcType();
+    }
+
+    // The transport owns the listener and the connections, so the remaining callbacks have no effect.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+    @Override
+    public void handleException(RaftPeerId serverId, Exception failure, boolean reconnect) {}
+
+    private RequestVoteRequestProto checkCandidate(RequestVoteRequestProto request) throws IOException {
+        TermIndex lastEntry = request.getCandidateLastEntry().getTerm() > 0
+                ? TermIndex.valueOf(request.getCandidateLastEntry())
+                : VoterStatus.NO_ENTRY;
+        if (!member.acceptsCandidate(request.getCandidateTerm(), request.getPreVote(), lastEntry)) {
+            throw new IOException("a candidate with term=" + request.getCandidateTerm() + " and lastEntry=" + lastEntry
+                    + " may lack committed entries");
+        }
+        return request;
+    }
+
+    private void checkLeader(long term) throws IOException {
+        if (!member.getGate().acceptsLeader(term)) {
+            throw new IOException("a restarted controller cannot confirm that term=" + term + " is current");
+        }
+    }
+
+    private byte[] sendRequest(int messageType, RaftRpcRequestProto header, MessageLite request) throws IOException {
+        String voterName = header.getReplyId().toStringUtf8();
+        Endpoint endpoint = member.findEndpoint(voterName);
+        if (endpoint == null) {
+            throw new IOException("controller [" + voterName + "] has no known address");
+        }
+        try {
+            return transport
+                    .request(
+                            endpoint,
+                            Lane.CONTROL,
+                            messageType,
+                            new WireWriter().writeByteArray(request.toByteArray()),
+                            REQUEST_TIMEOUT)
+                    .get()
+                    .readByteArray();
+        } catch (ExecutionException e) {
+            throw new IOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for controller [" + voterName + "]");
+        }
+    }
+}

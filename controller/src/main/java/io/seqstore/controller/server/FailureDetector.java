@@ -1,0 +1,134 @@
+package io.seqstore.controller.server;
+
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.controller.protocol.Heartbeat;
+import io.seqstore.controller.state.Command;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives node states from heartbeats and closed connections. Time is counted in ticks of the controller's own thread,
+ * so a controller that is paused or starved of CPU does not blame the nodes. Deterministic and not thread-safe.
+ */
+public final class FailureDetector {
+    public static final long TICK_MILLIS = 100;
+
+    /** When most nodes are silent at once, the likelier fault is the controller's own network or machine. */
+    private static final int MAJORITY_SILENCE_FACTOR = 4;
+
+    private static final class Observation {
+        final long incarnation;
+        long heardAtMillis;
+        boolean disconnected;
+
+        @Nullable
+        Heartbeat heartbeat;
+
+        long submittedLogPosition;
+
+        Observation(long incarnation, long nowMillis) {
+            this.incarnation = incarnation;
+            heardAtMillis = nowMillis;
+        }
+    }
+
+    private final long timeoutMillis;
+    private final Map<String, Observation> observations = new HashMap<>();
+    private long nowMillis;
+
+    public FailureDetector(long timeoutMillis) {
+        this.timeoutMillis = timeoutMillis;
+    }
+
+    public void advanceTick() {
+        nowMillis += TICK_MILLIS;
+    }
+
+    public void recordHeartbeat(String nodeName, Heartbeat heartbeat) {
+        Observation observation = getObservation(nodeName, heartbeat.incarnation());
+        if (observation.incarnation == heartbeat.incarnation()) {
+            observation.heardAtMillis = nowMillis;
+            observation.disconnected = false;
+            observation.heartbeat = heartbeat;
+        } else if (heartbeat.incarnation() == 0 && observation.heartbeat == null) {
+            // The node has not yet learned the result of its registration.
+            observation.heardAtMillis = nowMillis;
+        }
+    }
+
+    public void recordDisconnection(NodeMetadata node) {
+        Observation observation = getObservation(node.name(), node.incarnation());
+        observation.disconnected |= observation.incarnation == node.incarnation();
+    }
+
+    /** Silence that a new leader observed while it was itself cut off says nothing about the nodes. */
+    public void beginLeadership(ClusterMetadata metadata) {
+        boolean wasCutOff = isMajoritySilent(metadata);
+        for (Observation observation : observations.values()) {
+            observation.submittedLogPosition = 0;
+            observation.heardAtMillis = wasCutOff ? nowMillis : observation.heardAtMillis;
+            observation.heartbeat = wasCutOff ? null : observation.heartbeat;
+        }
+    }
+
+    /** Returns the commands that bring the node states in {@code metadata} in line with the observations. */
+    public List<Command> computeStateChanges(ClusterMetadata metadata) {
+        long absenceTimeoutMillis = timeoutMillis * (isMajoritySilent(metadata) ? MAJORITY_SILENCE_FACTOR : 1);
+        List<Command> commands = new ArrayList<>();
+        for (NodeMetadata node : metadata.getNodes()) {
+            Observation observation = getObservation(node.name(), node.incarnation());
+            long silenceMillis = nowMillis - observation.heardAtMillis;
+            NodeState state = node.state();
+            if (observation.disconnected || silenceMillis > absenceTimeoutMillis) {
+                state = NodeState.ABSENT;
+            } else if (observation.heartbeat != null && silenceMillis <= timeoutMillis / 2) {
+                state = observation.heartbeat.stopping() ? NodeState.STOPPING : NodeState.LIVE;
+            }
+            if (state != node.state()) {
+                commands.add(new Command.SetNodeState(node.name(), observation.incarnation, state));
+            }
+        }
+        return commands;
+    }
+
+    /** Returns a command for each log position that has advanced since the last call. */
+    public List<Command> collectLogPositions() {
+        List<Command> commands = new ArrayList<>();
+        observations.forEach((nodeName, observation) -> {
+            if (observation.heartbeat != null
+                    && observation.incarnation > 0
+                    && observation.heartbeat.logPosition() > observation.submittedLogPosition) {
+                observation.submittedLogPosition = observation.heartbeat.logPosition();
+                commands.add(new Command.RecordLogPosition(
+                        nodeName, observation.incarnation, observation.submittedLogPosition));
+            }
+        });
+        return commands;
+    }
+
+    private boolean isMajoritySilent(ClusterMetadata metadata) {
+        int silentSurplus = 0;
+        for (NodeMetadata node : metadata.getNodes()) {
+            Observation observation = getObservation(node.name(), node.incarnation());
+            if (node.isReachable() && !observation.disconnected) {
+                silentSurplus += nowMillis - observation.heardAtMillis > timeoutMillis / 2 ? 1 : -1;
+            }
+        }
+        return silentSurplus > 0;
+    }
+
+    /** Returns the observation of the node's newest known incarnation, which is at least {@code incarnation}. */
+    private Observation getObservation(String nodeName, long incarnation) {
+        Observation observation = observations.get(nodeName);
+        if (observation == null || observation.incarnation < incarnation) {
+            observation = new Observation(incarnation, nowMillis);
+            observations.put(nodeName, observation);
+        }
+        return observation;
+    }
+}

@@ -1,0 +1,116 @@
+package io.seqstore.controller.server;
+
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.MetadataPoll;
+import io.seqstore.controller.raft.AppliedState;
+import io.seqstore.transport.InboundMessage;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@link MetadataPoll}s. Each delta is encoded once. A node has at most one response in flight, so a slow node
+ * costs no memory; one that is behind the retained deltas receives a snapshot. Not thread-safe.
+ */
+public final class MetadataPublisher {
+    private static final int MAX_HISTORY_BYTES = 8 << 20;
+    private static final int MAX_HISTORY_VERSIONS = 4_096;
+
+    private record OpenPoll(MetadataPoll poll, InboundMessage message, long expiryNanos) {}
+
+    private final Map<String, OpenPoll> pollsByNode = new HashMap<>();
+    private final NavigableMap<Long, byte[]> deltasByBaseVersion = new TreeMap<>();
+    private AppliedState state = AppliedState.INITIAL;
+    private byte @Nullable [] snapshot;
+    private long historyBytes;
+    private long leaderTerm;
+
+    public void handlePoll(InboundMessage message) {
+        var open = new OpenPoll(
+                MetadataPoll.readFrom(message.getPayload()),
+                message,
+                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MetadataPoll.EXPIRY_MILLIS));
+        if (!answerPoll(open)) {
+            pollsByNode.put(message.getSender() + "@" + message.getSenderEndpoint(), open);
+        }
+    }
+
+    /** {@code term} is 0 unless this controller is the leader. */
+    public void setLeaderTerm(long term) {
+        leaderTerm = term;
+        pollsByNode.values().removeIf(this::answerPoll);
+    }
+
+    public void publishState(AppliedState applied) {
+        long previousVersion = state.metadata().getVersion();
+        state = applied;
+        if (applied.metadata().getVersion() == previousVersion) {
+            return;
+        }
+        snapshot = null;
+        MetadataDelta delta = applied.delta();
+        if (delta == null || delta.baseVersion() != previousVersion) {
+            deltasByBaseVersion.clear();
+            historyBytes = 0;
+        } else {
+            byte[] encoded = encodeDelta(delta);
+            deltasByBaseVersion.put(previousVersion, encoded);
+            historyBytes += encoded.length;
+        }
+        pollsByNode.values().removeIf(this::answerPoll);
+        while (historyBytes > MAX_HISTORY_BYTES || deltasByBaseVersion.size() > MAX_HISTORY_VERSIONS) {
+            historyBytes -= deltasByBaseVersion.pollFirstEntry().getValue().length;
+        }
+    }
+
+    public void expirePolls() {
+        long nowNanos = System.nanoTime();
+        pollsByNode.values().removeIf(open -> {
+            boolean expired = nowNanos - open.expiryNanos >= 0;
+            if (expired) {
+                open.message.respond(new WireWriter(0));
+            }
+            return expired;
+        });
+    }
+
+    private boolean answerPoll(OpenPoll open) {
+        boolean behind = open.poll.version() < state.metadata().getVersion();
+        if (leaderTerm == 0
+                || state.metadata().getClusterUuid().isEmpty()
+                || !(behind || open.poll.leaderTerm() < leaderTerm)) {
+            return false;
+        }
+        Collection<byte[]> deltas = behind ? getDeltasAfter(open.poll.version()) : List.of();
+        WireWriter response = new WireWriter(
+                32 + deltas.stream().mapToInt(delta -> delta.length).sum());
+        response.writeVarLong(leaderTerm)
+                .writeVarLong(state.raftIndex())
+                .writeCollection(deltas, (delta, output) -> output.writeRawBytes(delta, 0, delta.length));
+        open.message.respond(response);
+        return true;
+    }
+
+    private Collection<byte[]> getDeltasAfter(long version) {
+        if (version > 0 && deltasByBaseVersion.containsKey(version)) {
+            return deltasByBaseVersion.tailMap(version).values();
+        }
+        if (snapshot == null) {
+            snapshot = encodeDelta(state.metadata().computeDeltaFrom(ClusterMetadata.EMPTY));
+        }
+        return List.of(snapshot);
+    }
+
+    private static byte[] encodeDelta(MetadataDelta delta) {
+        WireWriter writer = new WireWriter();
+        delta.writeTo(writer);
+        return writer.toByteArray();
+    }
+}

@@ -137,6 +137,11 @@ public final class SourceBlocks {
         }
     }
 
+    /** Makes the {@link BlockLoader}, if any, load the block of {@code sourceIndex}, and verifies the block. */
+    public void prefetchSource(int sourceIndex) {
+        getBlock(findBlockIndex(sourceIndex)).openStoredBytes();
+    }
+
     int findBlockIndex(int sourceIndex) {
         Objects.checkIndex(sourceIndex, getSourceCount());
         int position = Arrays.binarySearch(firstSourceIndices, sourceIndex);

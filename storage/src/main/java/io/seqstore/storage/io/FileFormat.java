@@ -43,10 +43,14 @@ public enum FileFormat {
 
     /** Atomically and durably writes a small file: header, body, and a checksum of both. */
     public void writeFile(Disk disk, Path path, Consumer<WireWriter> bodyEncoder) throws IOException {
+        disk.writeAtomically(path, encodeContent(bodyEncoder));
+    }
+
+    public byte[] encodeContent(Consumer<WireWriter> bodyEncoder) {
         WireWriter writer = createHeader();
         bodyEncoder.accept(writer);
         writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), 0, writer.getLength()));
-        disk.writeAtomically(path, writer.toByteArray());
+        return writer.toByteArray();
     }
 
     /**
@@ -54,10 +58,12 @@ public enum FileFormat {
      * {@code IOException}, not a {@code CorruptDataException}, so that a downgrade never discards data.
      */
     public WireReader readFile(Disk disk, Path path) throws IOException {
-        byte[] bytes;
         try (DiskFile file = disk.openForRead(path)) {
-            bytes = file.readBytes(0, Math.toIntExact(file.getSize()));
+            return decodeContent(file.readBytes(0, Math.toIntExact(file.getSize())), path);
         }
+    }
+
+    public WireReader decodeContent(byte[] bytes, Path path) throws IOException {
         int length = bytes.length - Integer.BYTES;
         if (length < HEADER_BYTES) {
             throw new CorruptDataException(path + " is truncated to " + bytes.length + " bytes");

@@ -49,6 +49,7 @@ public final class WriteAheadLog implements Closeable {
     private long fileStartPosition;
 
     private final Object trimLock = new Object();
+    private final LongAdder syncNanos = new LongAdder();
     private final LongAdder syncCount = new LongAdder();
     private volatile long durablePosition;
     private volatile @Nullable IOException failure;
@@ -125,6 +126,14 @@ public final class WriteAheadLog implements Closeable {
         return directory.getFirstPosition();
     }
 
+    public int getSalt() {
+        return directory.getFormat().salt();
+    }
+
+    public long getSyncNanos() {
+        return syncNanos.sum();
+    }
+
     public long getSyncCount() {
         return syncCount.sum();
     }
@@ -143,6 +152,14 @@ public final class WriteAheadLog implements Closeable {
             throw recordFailure(e);
         } finally {
             commitLock.unlock();
+        }
+    }
+
+    /** Returns once {@code position}, which an append returned, is durable. */
+    public void commitThrough(long position) throws IOException {
+        checkNotFailed();
+        while (durablePosition < position) {
+            commitGroup(position);
         }
     }
 
@@ -189,7 +206,9 @@ public final class WriteAheadLog implements Closeable {
         }
         writer.flush();
         FaultPoints.hit("wal.before_fsync");
+        long startNanos = System.nanoTime();
         target.sync();
+        syncNanos.add(System.nanoTime() - startNanos);
         syncCount.increment();
         FaultPoints.hit("wal.after_fsync");
         // The end marker proves to recovery that this frame was synced, even if no frame follows.

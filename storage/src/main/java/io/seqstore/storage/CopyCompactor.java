@@ -1,0 +1,185 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.storage.history.Compaction;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.history.StableHistory;
+import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.idindex.IdRunMerger;
+import io.seqstore.storage.io.CopyDirectory;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Decides when to merge a copy's id runs or compact it, and does so while appends and flushes continue. */
+final class CopyCompactor {
+    private final CopyDirectory directory;
+    private final StorageContext context;
+    private final CopyGuard guard;
+    private final CopyLog log;
+    private final StableHistory history;
+    private final CopyWriter writer;
+
+    /** Its monitor makes the check of the leases atomic with the publication of a compaction. */
+    private final Set<AtomicLong> leases = new HashSet<>();
+
+    /** Held by whatever replaces existing files: a merge, a compaction, an installation or closing. */
+    private final ReentrantLock rewriteLock = new ReentrantLock();
+
+    // Guarded by rewriteLock.
+    private long scannedSeqNo = -1;
+    private long droppableCount;
+
+    CopyCompactor(
+            CopyDirectory directory,
+            StorageContext context,
+            CopyGuard guard,
+            CopyLog log,
+            StableHistory history,
+            CopyWriter writer) {
+        this.directory = directory;
+        this.context = context;
+        this.guard = guard;
+        this.log = log;
+        this.history = history;
+        this.writer = writer;
+    }
+
+    HistoryLease acquireLease(long seqNo) {
+        AtomicLong leasedSeqNo = new AtomicLong(seqNo);
+        synchronized (leases) {
+            leases.add(leasedSeqNo);
+        }
+        return new HistoryLease() {
+            @Override
+            public void advanceTo(long newSeqNo) {
+                leasedSeqNo.accumulateAndGet(newSeqNo, Math::max);
+            }
+
+            @Override
+            public void close() {
+                synchronized (leases) {
+                    leases.remove(leasedSeqNo);
+                }
+            }
+        };
+    }
+
+    /** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
+    void runExclusively(CopyGuard.IoAction action) throws IOException {
+        rewriteLock.lock();
+        try {
+            resetScan();
+            action.run();
+        } finally {
+            rewriteLock.unlock();
+        }
+    }
+
+    void compact(long nowMillis) throws IOException {
+        runExclusively(() -> guard.runMutation(() -> runCompaction(nowMillis)));
+    }
+
+    void mergeRunsIfDue() {
+        runIfUnlocked(() -> {
+            List<IdRun> runs = IdRunMerger.selectRuns(history.getFiles().runs());
+            if (!runs.isEmpty()) {
+                IdRun mergedRun = IdRunMerger.mergeRuns(directory, runs, entry -> {
+                    checkNotCancelled();
+                    return true;
+                });
+                FaultPoints.hit("compaction.runs_merged");
+                writer.commitMerge(runs, mergedRun);
+            }
+        });
+    }
+
+    /** Compacts once a third of the operations can be dropped, so that each dropped operation costs at most two rewrites. */
+    void compactIfDue(long nowMillis) {
+        runIfUnlocked(() -> {
+            FileSet files = history.getFiles();
+            long threshold = Math.max(context.config.minCompactionOperationCount(), files.getOperationCount() / 3);
+            if (files.segments().isEmpty() || history.getObsoleteOperationCount() < threshold) {
+                return;
+            }
+            long limitSeqNo = Math.min(
+                    getLimitSeqNo(), files.segments().getLast().getInfo().lastSeqNo());
+            scannedSeqNo = Math.max(scannedSeqNo, files.compactedSeqNo());
+            if (limitSeqNo > scannedSeqNo) {
+                Compaction.findDroppable(files, scannedSeqNo + 1, limitSeqNo, seqNo -> droppableCount++);
+                scannedSeqNo = limitSeqNo;
+            }
+            if (droppableCount >= threshold && limitSeqNo == scannedSeqNo) {
+                runCompaction(nowMillis);
+            }
+        });
+    }
+
+    private void runCompaction(long nowMillis) throws IOException {
+        resetScan();
+        if (history.getObsoleteOperationCount() == 0
+                || getLimitSeqNo() <= history.getFiles().compactedSeqNo()) {
+            writer.flush();
+            return;
+        }
+        Manifest input = writer.flushAndSeal();
+        long limitSeqNo = Math.min(getLimitSeqNo(), input.state().globalCheckpoint());
+        Compaction compaction = new Compaction(input.files(), limitSeqNo, this::checkNotCancelled);
+        if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis)) {
+            return;
+        }
+        FaultPoints.hit("compaction.before_manifest");
+        if (!publishIfAllowed(compaction, input.files(), limitSeqNo)) {
+            guard.getReclaimer().retireFiles(compaction.getCreatedFiles(), true);
+            return;
+        }
+        writer.flush();
+        FaultPoints.hit("compaction.after_manifest");
+        guard.getReclaimer().retireFiles(compaction.getReplacedFiles(), true);
+        context.compactionCount.increment();
+    }
+
+    /** Returns false if a new lease or a lower floor arrived during the compaction. */
+    private boolean publishIfAllowed(Compaction compaction, FileSet input, long limitSeqNo) {
+        synchronized (writer) {
+            synchronized (leases) {
+                boolean allowed = getLimitSeqNo() >= limitSeqNo;
+                if (allowed) {
+                    writer.publishCompaction(compaction, input.segments().size());
+                }
+                return allowed;
+            }
+        }
+    }
+
+    private long getLimitSeqNo() {
+        synchronized (leases) {
+            return leases.stream().mapToLong(AtomicLong::get).reduce(log.getRetentionFloor(), Math::min);
+        }
+    }
+
+    private void runIfUnlocked(CopyGuard.IoAction action) {
+        if (rewriteLock.tryLock()) {
+            try {
+                guard.runMutation(action);
+            } finally {
+                rewriteLock.unlock();
+            }
+        }
+    }
+
+    private void resetScan() {
+        scannedSeqNo = -1;
+        droppableCount = 0;
+    }
+
+    private void checkNotCancelled() {
+        if (context.stopping || !guard.isUsable()) {
+            throw new CancellationException(directory.path() + " is closing");
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.seqstore.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.io.OpenFileCache;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates, finds and deletes the directories of a node's copies, in an order that is safe at any crash. */
+final class CopyDirectories {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CopyDirectories.class);
+    private static final Pattern DIRECTORY_NAME = Pattern.compile("(-?\\d+)-(\\d+)");
+    private static final String CORRUPT_MARKER = "corrupt";
+    private static final String DELETED_MARKER = "deleted";
+
+    private final Disk disk;
+    private final Path root;
+    private final OpenFileCache openFiles;
+
+    CopyDirectories(Disk disk, Path root) throws IOException {
+        this.disk = disk;
+        this.root = root;
+        openFiles = new OpenFileCache(disk);
+        disk.createDirectories(root);
+    }
+
+    /** Durably excludes a copy from recovery. Its files stay until it is rebuilt or deleted. */
+    static void markCorrupt(CopyDirectory directory, String reason) throws IOException {
+        directory.disk().writeAtomically(directory.path().resolve(CORRUPT_MARKER), (reason + "\n").getBytes(UTF_8));
+    }
+
+    CopyDirectory resolveDirectory(ShardId shardId) {
+        return new CopyDirectory(disk, openFiles, root.resolve(shardId.indexId() + "-" + shardId.shardNumber()));
+    }
+
+    List<ShardId> listShards() throws IOException {
+        disk.syncDirectory(root);
+        return disk.listNames(root).stream()
+                .map(DIRECTORY_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new ShardId(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2))))
+                .toList();
+    }
+
+    /** Returns the manifest and deletes the files that it does not list, or returns null if there is no usable copy. */
+    @Nullable
+    Manifest recoverDirectory(CopyDirectory directory) throws IOException {
+        // After a process crash, the last rename may be visible without being durable.
+        disk.syncDirectory(directory.path());
+        List<String> names = disk.listNames(directory.path());
+        if (names.contains(DELETED_MARKER)
+                || (!names.contains(Manifest.FILE_NAME) && names.stream().noneMatch(CopyDirectory::isDataFileName))) {
+            deleteDirectory(directory);
+            return null;
+        }
+        if (names.contains(CORRUPT_MARKER)) {
+            LOGGER.warn("{} is marked as corrupt and must be rebuilt from another copy", directory.path());
+            return null;
+        }
+        try {
+            Manifest manifest = Manifest.readFile(directory);
+            Set<Path> listedPaths = verifyFileLengths(directory, manifest.files());
+            for (String name : names) {
+                if (CopyDirectory.isDataFileName(name)
+                        && !listedPaths.contains(directory.path().resolve(name))) {
+                    disk.deleteRecursively(directory.path().resolve(name));
+                }
+            }
+            directory
+                    .nextFileNumber()
+                    .set(manifest.files().getFiles().stream()
+                                    .mapToLong(DataFile::getFileNumber)
+                                    .max()
+                                    .orElse(-1)
+                            + 1);
+            return manifest;
+        } catch (CorruptDataException | NoSuchFileException e) {
+            LOGGER.error("{} is corrupt and must be rebuilt from another copy", directory.path(), e);
+            markCorrupt(directory, e.toString());
+            return null;
+        }
+    }
+
+    void deleteDirectory(CopyDirectory directory) throws IOException {
+        Path path = directory.path();
+        if (disk.exists(path.resolve(Manifest.FILE_NAME))) {
+            disk.rename(path.resolve(Manifest.FILE_NAME), path.resolve(DELETED_MARKER));
+            disk.syncDirectory(path);
+        }
+        if (disk.exists(path)) {
+            disk.deleteRecursively(path);
+            disk.syncDirectory(root);
+        }
+    }
+
+    private Set<Path> verifyFileLengths(CopyDirectory directory, FileSet files) throws IOException {
+        Set<Path> paths = new HashSet<>();
+        for (DataFile dataFile : files.getFiles()) {
+            for (DataFile.Part part : dataFile.getParts()) {
+                Path path = directory.resolveDataFile(dataFile.getFileNumber(), part.extension());
+                paths.add(path);
+                try (DiskFile file = disk.openForRead(path)) {
+                    if (file.getSize() < part.length()) {
+                        throw new CorruptDataException(
+                                path + " has " + file.getSize() + " bytes, expected " + part.length());
+                    }
+                }
+            }
+        }
+        return paths;
+    }
+}

@@ -1,0 +1,206 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.replication.log.BatchTail;
+import io.seqstore.replication.log.PredecessorRepair;
+import io.seqstore.replication.port.CopyState;
+import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.storage.history.StableHistory;
+import io.seqstore.storage.idindex.IdTable;
+import io.seqstore.storage.wal.WalRecord;
+import io.seqstore.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy's scalar state and its tail above the global checkpoint, with the log records that change them. The monitor
+ * makes each change atomic with its record, so that {@link #beginFlush} sees the state at an exact log position.
+ */
+final class CopyLog {
+    static final long NO_POSITION = Long.MAX_VALUE;
+
+    private static final int BATCH_RECORD = 1;
+    private static final int VOID_RECORD = 2;
+    private static final int STATE_RECORD = 3;
+
+    /** What a flush must persist. */
+    record FlushPoint(
+            CopyState state, long walPosition, long liveDocumentCount, List<Batch> tailBatches, IdTable idTable) {}
+
+    private final ShardId shardId;
+    private final WriteAheadLog wal;
+    private final StableHistory history;
+    private final long copyId;
+    private final long creationIncarnation;
+    private BatchTail tail;
+    private PredecessorRepair repair;
+    private long historyId;
+    private long term;
+    private long maxSeqNo;
+    private volatile long globalCheckpoint;
+    private volatile long retentionFloor;
+
+    /** At or before the first record that no manifest covers. It is set before that record is appended. */
+    private volatile long pinnedPosition = NO_POSITION;
+
+    /** As {@link #pinnedPosition}, for the manifest that is being written. */
+    private long nextPinnedPosition = NO_POSITION;
+
+    CopyLog(ShardId shardId, WriteAheadLog wal, StableHistory history, Manifest manifest) {
+        this.shardId = shardId;
+        this.wal = wal;
+        this.history = history;
+        copyId = manifest.state().copyId();
+        creationIncarnation = manifest.state().creationIncarnation();
+        loadManifest(manifest);
+    }
+
+    /** Replaces the state, the tail and the stable history. */
+    synchronized void loadManifest(Manifest manifest) {
+        CopyState state = manifest.state();
+        history.resetContent(manifest.files(), manifest.liveDocumentCount());
+        historyId = state.historyId();
+        term = state.term();
+        maxSeqNo = state.maxSeqNo();
+        globalCheckpoint = state.globalCheckpoint();
+        retentionFloor = state.retentionFloor();
+        tail = new BatchTail();
+        manifest.tailBatches().forEach(tail::addBatch);
+        repair = new PredecessorRepair(globalCheckpoint, this::findVersion);
+    }
+
+    synchronized CopyState getState() {
+        return new CopyState(copyId, creationIncarnation, historyId, term, maxSeqNo, globalCheckpoint, retentionFloor);
+    }
+
+    synchronized List<Batch> getTailBatches() {
+        return tail.getBatches();
+    }
+
+    long getGlobalCheckpoint() {
+        return globalCheckpoint;
+    }
+
+    long getRetentionFloor() {
+        return retentionFloor;
+    }
+
+    long getPinnedPosition() {
+        return pinnedPosition;
+    }
+
+    synchronized long appendBatch(Batch batch) {
+        applyBatch(batch);
+        return appendRecord(BATCH_RECORD, batch.getBuffer(), batch.getOffset(), batch.getEncodedLength());
+    }
+
+    synchronized long appendVoid(long fromSeqNo, long toSeqNo) {
+        applyVoid(fromSeqNo, toSeqNo);
+        return appendValues(VOID_RECORD, fromSeqNo, toSeqNo);
+    }
+
+    synchronized long appendState(long newTerm, long newHistoryId, long newRetentionFloor) {
+        applyState(newTerm, newHistoryId, newRetentionFloor);
+        return appendValues(STATE_RECORD, newTerm, newHistoryId, newRetentionFloor, globalCheckpoint);
+    }
+
+    synchronized void advanceGlobalCheckpoint(long checkpoint) {
+        if (checkpoint > globalCheckpoint) {
+            for (Batch batch : tail.removeThrough(checkpoint)) {
+                history.addBatch(repair.repairBatch(batch));
+            }
+            maxSeqNo = Math.max(maxSeqNo, checkpoint);
+            globalCheckpoint = checkpoint;
+        }
+    }
+
+    synchronized void replayRecord(WalRecord record, long endPosition) {
+        pinPosition(endPosition - 1);
+        WireReader reader = record.openPayload();
+        switch (record.type()) {
+            case BATCH_RECORD -> applyBatch(Batch.readFrom(reader));
+            case VOID_RECORD -> applyVoid(reader.readLong(), reader.readLong());
+            case STATE_RECORD -> {
+                applyState(reader.readLong(), reader.readLong(), reader.readLong());
+                advanceGlobalCheckpoint(reader.readLong());
+            }
+            default ->
+                throw new CorruptDataException("log record at position=" + endPosition + " has type=" + record.type());
+        }
+    }
+
+    synchronized FlushPoint beginFlush() {
+        nextPinnedPosition = NO_POSITION;
+        return new FlushPoint(
+                getState(),
+                wal.getAppendedPosition(),
+                history.getLiveDocumentCount(),
+                tail.getBatches(),
+                history.freezeTable());
+    }
+
+    synchronized void completeFlush() {
+        pinnedPosition = nextPinnedPosition;
+    }
+
+    private void applyBatch(Batch batch) {
+        checkAboveCheckpoint(batch.getFirstSeqNo());
+        tail.addBatch(batch);
+        maxSeqNo = Math.max(maxSeqNo, batch.getLastSeqNo());
+    }
+
+    private void applyVoid(long fromSeqNo, long toSeqNo) {
+        checkAboveCheckpoint(fromSeqNo);
+        tail.removeRange(fromSeqNo, toSeqNo);
+        maxSeqNo = Math.max(maxSeqNo, toSeqNo);
+    }
+
+    private void applyState(long newTerm, long newHistoryId, long newRetentionFloor) {
+        term = newTerm;
+        historyId = newHistoryId;
+        retentionFloor = newRetentionFloor;
+    }
+
+    private void checkAboveCheckpoint(long seqNo) {
+        if (seqNo <= globalCheckpoint) {
+            throw new IllegalArgumentException(
+                    "shard " + shardId + " cannot change seqNo=" + seqNo + " at globalCheckpoint=" + globalCheckpoint);
+        }
+    }
+
+    private long appendValues(int type, long... values) {
+        WireWriter writer = new WireWriter(values.length * Long.BYTES);
+        for (long value : values) {
+            writer.writeLong(value);
+        }
+        return appendRecord(type, writer.getBuffer(), 0, writer.getLength());
+    }
+
+    private long appendRecord(int type, byte[] buffer, int offset, int length) {
+        pinPosition(wal.getAppendedPosition());
+        return wal.appendRecord(new WalRecord(shardId, type, buffer, offset, length));
+    }
+
+    private void pinPosition(long position) {
+        if (nextPinnedPosition == NO_POSITION) {
+            nextPinnedPosition = position;
+            if (pinnedPosition == NO_POSITION) {
+                pinnedPosition = position;
+            }
+        }
+    }
+
+    private @Nullable DocumentVersion findVersion(String id) {
+        try {
+            return history.findVersion(id);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package io.seqstore.storage;
+
+/**
+ * The size of one copy's stable history, without its search index.
+ *
+ * @param retainedHistoryBytes the share of {@code sizeBytes} that superseded versions and tombstones take, estimated from their count
+ */
+public record CopyStatistics(
+        long sizeBytes,
+        long retainedHistoryBytes,
+        long liveDocumentCount,
+        long obsoleteOperationCount,
+        int segmentCount,
+        int idRunCount) {}

@@ -1,0 +1,167 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.replication.port.CopyState;
+import io.seqstore.storage.history.Compaction;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.history.StableHistory;
+import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.segment.SegmentAppender;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/** Moves a copy's stable history from the heap to its files, and commits manifests. The monitor serializes these steps. */
+final class CopyWriter implements Closeable {
+    private final CopyDirectory directory;
+    private final StorageContext context;
+    private final CopyGuard guard;
+    private final CopyLog log;
+    private final StableHistory history;
+    private SegmentAppender appender;
+    private Manifest manifest;
+
+    CopyWriter(
+            CopyDirectory directory,
+            StorageContext context,
+            CopyGuard guard,
+            CopyLog log,
+            StableHistory history,
+            Manifest manifest) {
+        this.directory = directory;
+        this.context = context;
+        this.guard = guard;
+        this.log = log;
+        this.history = history;
+        this.manifest = dropTail(manifest);
+        appender = createAppender(manifest.files());
+    }
+
+    /** Writes the stable batches to the last segment, without syncing. */
+    synchronized void writeBatches() {
+        guard.runMutation(() -> writeBatchesThrough(Long.MAX_VALUE));
+    }
+
+    /** Commits everything appended so far, after which the copy needs no earlier log record. Returns the manifest without its tail. */
+    synchronized Manifest flush() {
+        guard.runMutation(() -> {
+            if (log.getPinnedPosition() != CopyLog.NO_POSITION
+                    || !log.getState().equals(manifest.state())
+                    || !history.getFiles().equals(manifest.files())) {
+                commitManifest(appender::sync);
+            }
+        });
+        return manifest;
+    }
+
+    /** Flushes, and releases the descriptor and heap of the last segment. */
+    synchronized void flushIdle() {
+        guard.runMutation(() -> commitManifest(appender::releaseWriter));
+    }
+
+    /** Flushes, and directs later batches to a new segment, so that the files of the result no longer change. */
+    synchronized Manifest flushAndSeal() {
+        guard.runMutation(() -> commitManifest(appender::sealSegment));
+        return manifest;
+    }
+
+    synchronized void commitMerge(List<IdRun> oldRuns, IdRun mergedRun) {
+        guard.checkUsable();
+        history.publishFiles(history.getFiles().withRun(oldRuns, mergedRun));
+        flush();
+        guard.getReclaimer().retireFiles(oldRuns, true);
+    }
+
+    /** Makes a compaction of the first {@code segmentCount} segments visible. The next flush commits it. */
+    synchronized void publishCompaction(Compaction compaction, int segmentCount) {
+        guard.checkUsable();
+        appender.replacePrefix(segmentCount, compaction.getOutputSegments());
+        history.publishFiles(compaction.applyTo(history.getFiles()));
+    }
+
+    /** Atomically replaces the content of the copy with {@code files}, which are synced. */
+    synchronized void installFiles(FileSet files, long checkpoint, long liveDocumentCount, long historyId) {
+        guard.runMutation(() -> {
+            CopyState old = log.getState();
+            CopyState state = new CopyState(
+                    old.copyId(),
+                    old.creationIncarnation(),
+                    historyId,
+                    old.term(),
+                    Math.max(old.maxSeqNo(), checkpoint),
+                    checkpoint,
+                    -1);
+            FaultPoints.hit("file_copy.before_manifest");
+            writeManifest(new Manifest(state, context.wal.getAppendedPosition(), liveDocumentCount, files, List.of()));
+            FaultPoints.hit("file_copy.after_manifest");
+            List<DataFile> oldFiles = history.getFiles().getFiles();
+            appender.close();
+            appender = createAppender(files);
+            log.loadManifest(manifest);
+            guard.getReclaimer().retireFiles(oldFiles, true);
+        });
+    }
+
+    private void commitManifest(CopyGuard.IoAction segmentSync) throws IOException {
+        CopyLog.FlushPoint point = log.beginFlush();
+        writeBatchesThrough(point.state().globalCheckpoint());
+        segmentSync.run();
+        publishSegments(0);
+        FaultPoints.hit("flush.segment_synced");
+        if (!point.idTable().isEmpty()) {
+            history.publishFrozenTable(point.idTable().writeRun(directory));
+        }
+        FaultPoints.hit("flush.before_manifest");
+        writeManifest(new Manifest(
+                point.state(),
+                point.walPosition(),
+                point.liveDocumentCount(),
+                history.getFiles(),
+                point.tailBatches()));
+        FaultPoints.hit("flush.after_manifest");
+        log.completeFlush();
+        context.flushCount.increment();
+    }
+
+    private void writeManifest(Manifest newManifest) throws IOException {
+        // If the log ended before walPosition after a crash, recovery would later skip new records at reused positions.
+        context.wal.commitThrough(newManifest.walPosition());
+        directory.disk().syncDirectory(directory.path());
+        newManifest.writeFile(directory);
+        manifest = dropTail(newManifest);
+    }
+
+    private static Manifest dropTail(Manifest full) {
+        return new Manifest(full.state(), full.walPosition(), full.liveDocumentCount(), full.files(), List.of());
+    }
+
+    private void writeBatchesThrough(long checkpoint) throws IOException {
+        List<Batch> batches = history.getUnwrittenBatches(0, checkpoint, Long.MAX_VALUE);
+        for (Batch batch : batches) {
+            appender.appendBatch(batch);
+        }
+        publishSegments(batches.size());
+    }
+
+    private void publishSegments(int writtenBatchCount) throws IOException {
+        history.publishSegments(appender.publishSegments(), writtenBatchCount);
+        guard.getReclaimer().retireFiles(appender.drainReplacedViews(), false);
+    }
+
+    private SegmentAppender createAppender(FileSet files) {
+        return new SegmentAppender(directory, files.segments(), context.config.segmentBytes(), -1);
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        FileSet files = history.getFiles();
+        FileSet noFiles = new FileSet(List.of(), List.of(), files.compactedSeqNo(), files.unreplayableSeqNo());
+        log.loadManifest(new Manifest(log.getState(), 0, 0, noFiles, List.of()));
+        guard.getReclaimer().retireFiles(files.getFiles(), false);
+        guard.getReclaimer().stopDeletion();
+        appender.close();
+    }
+}

@@ -1,0 +1,98 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.storage.history.StableHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link History} by running each read of the {@link StableHistory} under the copy's guard. */
+final class HistoryReader implements History {
+    private static final byte[] NO_SOURCE = new byte[0];
+
+    private final CopyGuard guard;
+    private final CopyLog log;
+    private final StableHistory history;
+    private final CopyCompactor compactor;
+
+    HistoryReader(CopyGuard guard, CopyLog log, StableHistory history, CopyCompactor compactor) {
+        this.guard = guard;
+        this.log = log;
+        this.history = history;
+        this.compactor = compactor;
+    }
+
+    @Override
+    public long getStableCheckpoint() {
+        return log.getGlobalCheckpoint();
+    }
+
+    @Override
+    public long getUnreplayableSeqNo() {
+        return history.getFiles().unreplayableSeqNo();
+    }
+
+    @Override
+    public long getCompactedSeqNo() {
+        return history.getFiles().compactedSeqNo();
+    }
+
+    @Override
+    public long getLiveDocumentCount() {
+        return history.getLiveDocumentCount();
+    }
+
+    @Override
+    public List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
+        return guard.callGuarded(() -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
+    }
+
+    @Override
+    public @Nullable StoredOperation readOperation(long seqNo) {
+        return readOperations(new long[] {seqNo}).getFirst();
+    }
+
+    @Override
+    public List<@Nullable StoredOperation> readOperations(long[] seqNos) {
+        return guard.callGuarded(() -> {
+            List<@Nullable StoredOperation> operations = new ArrayList<>(seqNos.length);
+            SourceReader reader = new SourceReader();
+            Batch batch = null;
+            for (long seqNo : seqNos) {
+                if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
+                    batch = history.findCeilingBatch(seqNo);
+                }
+                operations.add(batch == null ? null : extractOperation(batch, seqNo, reader));
+            }
+            return operations;
+        });
+    }
+
+    private static @Nullable StoredOperation extractOperation(Batch batch, long seqNo, SourceReader reader) {
+        int index = batch.findOperationIndex(seqNo);
+        if (index < 0) {
+            return null;
+        }
+        byte[] source = batch.getType(index) == OperationType.DELETE
+                ? NO_SOURCE
+                : reader.seek(batch, index).toByteArray();
+        return new StoredOperation(batch.getOperation(index), batch.getTerm(), batch.getMappingVersion(), source);
+    }
+
+    @Override
+    public long findLatestSeqNo(String id) {
+        return guard.callGuarded(() -> Optional.ofNullable(history.findVersion(id)))
+                .map(DocumentVersion::seqNo)
+                .orElse(Operation.NO_SEQ_NO);
+    }
+
+    @Override
+    public HistoryLease acquireLease(long seqNo) {
+        return compactor.acquireLease(seqNo);
+    }
+}

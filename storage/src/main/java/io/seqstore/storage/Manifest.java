@@ -1,0 +1,57 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.replication.port.CopyState;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.FileFormat;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The complete state of a copy at one position of the write-ahead log. It includes the tail, so that a copy whose
+ * checkpoint is stuck does not pin the log.
+ *
+ * @param walPosition a durable position; recovery applies the records that end after it
+ */
+record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileSet files, List<Batch> tailBatches) {
+    static final String FILE_NAME = "manifest";
+
+    static Manifest readFile(CopyDirectory directory) throws IOException {
+        WireReader reader =
+                FileFormat.MANIFEST.readFile(directory.disk(), directory.path().resolve(FILE_NAME));
+        String directoryName = reader.readString();
+        if (!directory.path().endsWith(directoryName)) {
+            throw new CorruptDataException(directory.path() + " has the manifest of " + directoryName);
+        }
+        CopyState state = new CopyState(
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong());
+        return new Manifest(
+                state,
+                reader.readLong(),
+                reader.readLong(),
+                FileSet.readFrom(reader, directory),
+                reader.readList(Batch::readFrom));
+    }
+
+    void writeFile(CopyDirectory directory) throws IOException {
+        FileFormat.MANIFEST.writeFile(directory.disk(), directory.path().resolve(FILE_NAME), writer -> {
+            writer.writeString(directory.path().getFileName().toString());
+            writer.writeLong(state.copyId())
+                    .writeLong(state.creationIncarnation())
+                    .writeLong(state.historyId());
+            writer.writeLong(state.term()).writeLong(state.maxSeqNo()).writeLong(state.globalCheckpoint());
+            writer.writeLong(state.retentionFloor()).writeLong(walPosition).writeLong(liveDocumentCount);
+            files.writeTo(writer);
+            writer.writeCollection(tailBatches, Batch::writeTo);
+        });
+    }
+}

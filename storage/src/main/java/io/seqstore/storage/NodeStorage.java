@@ -1,0 +1,221 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.replication.port.CopyState;
+import io.seqstore.replication.port.CopyStorage;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The write-ahead log and the shard copies of one node. It has no thread and is deterministic: {@link StorageThreads} or
+ * a simulator calls {@link #commitLog} and the maintenance methods. Thread-safe.
+ */
+public final class NodeStorage implements CopyStorage, Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
+
+    final StorageContext context;
+    private final CopyDirectories directories;
+    private final FlushScheduler flushScheduler;
+    private final Map<ShardId, StoredCopy> recoveredCopies;
+    private final Map<ShardId, StoredCopy> copies;
+
+    private NodeStorage(StorageContext context, CopyDirectories directories, Map<ShardId, StoredCopy> recoveredCopies) {
+        this.context = context;
+        this.directories = directories;
+        this.recoveredCopies = Collections.unmodifiableMap(recoveredCopies);
+        copies = new ConcurrentSkipListMap<>(recoveredCopies);
+        flushScheduler = new FlushScheduler(context);
+    }
+
+    /** Creates or recovers the storage in {@code directory}, which the caller has locked. It appends nothing. */
+    public static NodeStorage open(Disk disk, Path directory, StorageConfig config) throws IOException {
+        CopyDirectories directories = new CopyDirectories(disk, directory.resolve("copies"));
+        StorageContext context = new StorageContext(
+                config, StorageRecovery.openLog(disk, directory.resolve("wal"), config, directories));
+        disk.syncDirectory(directory);
+        return new NodeStorage(context, directories, StorageRecovery.recoverCopies(context, directories));
+    }
+
+    /** Sets the listener that learns, once per copy and on any thread, of corruption or a failed file operation. */
+    public void setFailureListener(BiConsumer<ShardId, Exception> failureListener) {
+        context.failureListener = failureListener;
+    }
+
+    @Override
+    public Map<ShardId, StoredCopy> getRecoveredCopies() {
+        return recoveredCopies;
+    }
+
+    /** Returns the shards that have files but no open copy. {@link #createCopy} and {@link #deleteCopy} remove these files. */
+    public List<ShardId> listCorruptCopies() throws IOException {
+        return directories.listShards().stream()
+                .filter(shardId -> !copies.containsKey(shardId))
+                .toList();
+    }
+
+    @Override
+    public StoredCopy createCopy(ShardId shardId, CopyState state) throws IOException {
+        deleteCopy(shardId);
+        // The position excludes the records of an earlier copy of the same shard.
+        Manifest manifest = new Manifest(state, context.wal.getAppendedPosition(), 0, FileSet.EMPTY, List.of());
+        CopyDirectory directory = directories.resolveDirectory(shardId);
+        directory.disk().createDirectories(directory.path());
+        context.wal.commitThrough(manifest.walPosition());
+        manifest.writeFile(directory);
+        StoredCopy copy = new StoredCopy(shardId, directory, context, manifest);
+        copies.put(shardId, copy);
+        return copy;
+    }
+
+    @Override
+    public void deleteCopy(ShardId shardId) throws IOException {
+        StoredCopy copy = copies.get(shardId);
+        if (copy != null) {
+            copy.close();
+        }
+        // The copy pins the log until its deletion is durable.
+        directories.deleteDirectory(directories.resolveDirectory(shardId));
+        copies.remove(shardId);
+    }
+
+    /** Writes and syncs everything appended so far, and returns the durable position. A failure is permanent. */
+    public long commitLog() throws IOException {
+        context.wal.commitThrough(context.wal.getAppendedPosition());
+        return getDurablePosition();
+    }
+
+    /** Returns the position through which the log is durable. Flushes and {@link #createCopy} can also advance it. */
+    public long getDurablePosition() {
+        return context.wal.getDurablePosition();
+    }
+
+    /** Returns a positive, random id of the log. Positions are comparable only while it stays the same. */
+    public long getDiskId() {
+        return Integer.toUnsignedLong(context.wal.getSalt()) + 1;
+    }
+
+    public long getAppendedPosition() {
+        return context.wal.getAppendedPosition();
+    }
+
+    public StorageStatistics getStatistics() {
+        long firstPosition = context.wal.getFirstPosition();
+        long durablePosition = getDurablePosition();
+        return new StorageStatistics(
+                durablePosition - firstPosition,
+                getAppendedPosition() - durablePosition,
+                context.wal.getSyncCount(),
+                context.wal.getSyncNanos(),
+                context.heapBytes.get(),
+                context.flushCount.sum(),
+                context.compactionCount.sum(),
+                context.scrubbedBytes.sum());
+    }
+
+    /** Runs every flush, merge and compaction that is due. It throws only for a failure of the log. */
+    public void runMaintenance(long nowMillis) throws IOException {
+        runFlushes(nowMillis);
+        runMerges();
+        runCompactions(nowMillis);
+    }
+
+    /** Flushes every copy and empties the log. */
+    public void flushAll() throws IOException {
+        forEachCopy(StoredCopy::flush);
+        commitLog();
+        context.wal.sealFile();
+        trimLog();
+        context.wal.deleteSpareFiles();
+    }
+
+    void runFlushes(long nowMillis) throws IOException {
+        while (!context.stopping) {
+            releaseFailedCopies();
+            forEachCopy(copy -> {
+                if (copy.stableHistory.getUnwrittenHeapBytes() >= context.config.segmentWriteBytes()) {
+                    copy.writer.writeBatches();
+                }
+            });
+            trimLog();
+            Runnable flush = flushScheduler.selectFlush(listUsableCopies(), nowMillis);
+            if (flush == null) {
+                return;
+            }
+            runIsolated(flush);
+        }
+    }
+
+    void runMerges() {
+        forEachCopy(copy -> copy.compactor.mergeRunsIfDue());
+    }
+
+    void runCompactions(long nowMillis) {
+        forEachCopy(copy -> {
+            copy.deleteObsoleteStagedFiles();
+            copy.compactor.compactIfDue(nowMillis);
+        });
+    }
+
+    void forEachCopy(Consumer<StoredCopy> action) {
+        listUsableCopies().forEach(copy -> runIsolated(() -> action.accept(copy)));
+    }
+
+    private List<StoredCopy> listUsableCopies() {
+        return copies.values().stream().filter(copy -> copy.guard.isUsable()).toList();
+    }
+
+    private void releaseFailedCopies() throws IOException {
+        for (StoredCopy copy : copies.values()) {
+            if (!copy.guard.isUsable() && copy.stableHistory.getHeapBytes() > 0) {
+                copy.close();
+            }
+        }
+    }
+
+    private static void runIsolated(Runnable action) {
+        try {
+            action.run();
+        } catch (StoreException | CancellationException e) {
+            LOGGER.debug("maintenance stopped for a copy that is closed or has reported its failure", e);
+        }
+    }
+
+    private void trimLog() throws IOException {
+        // Read first: a copy that pins the log after the loop has passed it appends beyond this position.
+        long position = getDurablePosition();
+        for (StoredCopy copy : copies.values()) {
+            if (!copy.guard.isMarkedCorrupt()) {
+                position = Math.min(position, copy.log.getPinnedPosition());
+            }
+        }
+        context.wal.trimTo(position);
+    }
+
+    /** Flushes, so that the next start replays nothing, and closes all files. */
+    @Override
+    public void close() throws IOException {
+        context.stopping = true;
+        try (var _ = context.wal) {
+            commitLog();
+            flushAll();
+        } finally {
+            for (StoredCopy copy : copies.values()) {
+                copy.close();
+            }
+        }
+    }
+}

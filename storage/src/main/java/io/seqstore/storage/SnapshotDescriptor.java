@@ -1,0 +1,41 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.io.FileFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes a file copy. Its byte stream is the parts of {@code files}, in order. */
+record SnapshotDescriptor(long checkpoint, long liveDocumentCount, FileSet files) {
+    /** The part of the stream that one physical file fills. */
+    record Extent(DataFile file, DataFile.Part part, long startOffset) {
+        long getEndOffset() {
+            return startOffset + part.length();
+        }
+    }
+
+    static SnapshotDescriptor decodeDescriptor(byte[] bytes, CopyDirectory directory) throws IOException {
+        WireReader reader = FileFormat.FILE_COPY.decodeContent(bytes, directory.path());
+        return new SnapshotDescriptor(reader.readLong(), reader.readLong(), FileSet.readFrom(reader, directory));
+    }
+
+    byte[] encodeDescriptor() {
+        return FileFormat.FILE_COPY.encodeContent(
+                writer -> files.writeTo(writer.writeLong(checkpoint).writeLong(liveDocumentCount)));
+    }
+
+    List<Extent> listExtents() {
+        List<Extent> extents = new ArrayList<>();
+        for (DataFile file : files.getFiles()) {
+            for (DataFile.Part part : file.getParts()) {
+                extents.add(new Extent(
+                        file, part, extents.isEmpty() ? 0 : extents.getLast().getEndOffset()));
+            }
+        }
+        return extents;
+    }
+}

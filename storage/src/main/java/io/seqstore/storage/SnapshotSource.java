@@ -1,0 +1,82 @@
+package io.seqstore.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.storage.history.FileReclaimer;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DiskFile;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The sending side of a file copy. It verifies each file before sending from it, so corruption fails this copy, not the receiver. */
+final class SnapshotSource implements FileSnapshot {
+    private final CopyDirectory directory;
+    private final CopyGuard guard;
+    private final SnapshotDescriptor descriptor;
+    private final NavigableMap<Long, SnapshotDescriptor.Extent> extentsByStartOffset = new TreeMap<>();
+    private final Set<Long> verifiedFileNumbers = new HashSet<>();
+    private final FileReclaimer.Epoch epoch;
+    private boolean closed;
+
+    SnapshotSource(CopyDirectory directory, CopyGuard guard, CopyWriter writer) {
+        this.directory = directory;
+        this.guard = guard;
+        synchronized (writer) {
+            Manifest manifest = writer.flush();
+            descriptor = new SnapshotDescriptor(
+                    manifest.state().globalCheckpoint(), manifest.liveDocumentCount(), manifest.files());
+            epoch = guard.getReclaimer().pinEpoch();
+        }
+        descriptor.listExtents().forEach(extent -> extentsByStartOffset.put(extent.startOffset(), extent));
+    }
+
+    @Override
+    public byte[] getDescriptor() {
+        return descriptor.encodeDescriptor();
+    }
+
+    @Override
+    public long getTotalBytes() {
+        return descriptor.files().getSizeBytes();
+    }
+
+    @Override
+    public int getFileCount() {
+        return extentsByStartOffset.size();
+    }
+
+    @Override
+    public synchronized byte[] readChunk(long offset, int maxBytes) {
+        SnapshotDescriptor.Extent extent = requireNonNull(
+                        extentsByStartOffset.floorEntry(Objects.checkIndex(offset, getTotalBytes())))
+                .getValue();
+        long fileNumber = extent.file().getFileNumber();
+        return guard.callGuarded(() -> {
+            if (closed) {
+                throw new IllegalStateException("the snapshot of " + directory.path() + " is closed");
+            }
+            if (verifiedFileNumbers.add(fileNumber)) {
+                extent.file().verifyContent(byteCount -> {});
+            }
+            try (DiskFile file = directory
+                    .disk()
+                    .openForRead(
+                            directory.resolveDataFile(fileNumber, extent.part().extension()))) {
+                return file.readBytes(
+                        offset - extent.startOffset(), (int) Math.min(maxBytes, extent.getEndOffset() - offset));
+            }
+        });
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            epoch.close();
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.replication.port.SnapshotInstaller;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.segment.Segment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The receiving side of a file copy. Received files are named by their digest and length, so a later attempt reuses them
+ * even if its snapshot is newer or comes from another primary.
+ */
+final class SnapshotTarget implements SnapshotInstaller {
+    private static final String STAGED_PREFIX = "incoming-";
+
+    /** Bounds the dirty pages that one fsync writes, and with them the delay that it causes the log. */
+    private static final long SYNC_BYTES = 16 << 20;
+
+    private final CopyDirectory directory;
+    private final Disk disk;
+    private final CopyGuard guard;
+    private final CopyWriter writer;
+    private final CopyCompactor compactor;
+    private final SnapshotDescriptor descriptor;
+    private final Deque<SnapshotDescriptor.Extent> missingExtents;
+    private long nextOffset;
+
+    SnapshotTarget(
+            CopyDirectory directory,
+            CopyGuard guard,
+            CopyWriter writer,
+            CopyCompactor compactor,
+            byte[] encodedDescriptor)
+            throws IOException {
+        this.directory = directory;
+        this.guard = guard;
+        this.writer = writer;
+        this.compactor = compactor;
+        disk = directory.disk();
+        descriptor = SnapshotDescriptor.decodeDescriptor(encodedDescriptor, directory);
+        missingExtents = new ArrayDeque<>(descriptor.listExtents());
+        deleteStagedFiles(
+                directory, missingExtents.stream().map(this::getStagedPath).collect(Collectors.toSet()));
+        skipReceivedBytes();
+    }
+
+    static void deleteStagedFiles(CopyDirectory directory, Set<Path> retainedPaths) throws IOException {
+        for (String name : directory.disk().listNames(directory.path())) {
+            if (name.startsWith(STAGED_PREFIX)
+                    && !retainedPaths.contains(directory.path().resolve(name))) {
+                directory.disk().deleteRecursively(directory.path().resolve(name));
+            }
+        }
+    }
+
+    @Override
+    public long getNextOffset() {
+        return nextOffset;
+    }
+
+    @Override
+    public void writeChunk(byte[] bytes) throws IOException {
+        guard.checkUsable();
+        SnapshotDescriptor.Extent extent = missingExtents.peekFirst();
+        long endOffset = nextOffset + bytes.length;
+        if (extent == null || endOffset > extent.getEndOffset()) {
+            throw new IOException(
+                    "chunk of " + bytes.length + " bytes at offset=" + nextOffset + " crosses the end of a file");
+        }
+        try (DiskFile file = disk.openForWrite(getStagedPath(extent))) {
+            file.write(nextOffset - extent.startOffset(), ByteBuffer.wrap(bytes));
+            if (endOffset / SYNC_BYTES > nextOffset / SYNC_BYTES) {
+                file.sync();
+            }
+        } catch (IOException e) {
+            disk.deleteRecursively(getStagedPath(extent));
+            throw e;
+        }
+        FaultPoints.hit("file_copy.chunk_written");
+        skipReceivedBytes();
+    }
+
+    @Override
+    public void commit(long historyId) throws IOException {
+        if (!missingExtents.isEmpty()) {
+            throw new IllegalStateException("the file copy is incomplete at offset=" + nextOffset);
+        }
+        compactor.runExclusively(() -> {
+            guard.checkUsable();
+            FileSet files = renumberFiles(descriptor.files());
+            try {
+                adoptStagedFiles(files);
+            } catch (IOException | CorruptDataException e) {
+                guard.getReclaimer().retireFiles(files.getFiles(), true);
+                deleteStagedFiles(directory, Set.of());
+                throw new IOException("discarded the files received in " + directory.path() + ": " + e, e);
+            }
+            writer.installFiles(files, descriptor.checkpoint(), descriptor.liveDocumentCount(), historyId);
+        });
+    }
+
+    private FileSet renumberFiles(FileSet files) {
+        return new FileSet(
+                files.segments().stream()
+                        .map(segment -> new Segment(
+                                directory, segment.getInfo().withFileNumber(directory.allocateFileNumber())))
+                        .toList(),
+                files.runs().stream()
+                        .map(run -> new IdRun(directory, run.getInfo().withFileNumber(directory.allocateFileNumber())))
+                        .toList(),
+                files.compactedSeqNo(),
+                files.unreplayableSeqNo());
+    }
+
+    private void adoptStagedFiles(FileSet files) throws IOException {
+        Iterator<SnapshotDescriptor.Extent> extents = descriptor.listExtents().iterator();
+        for (DataFile file : files.getFiles()) {
+            for (DataFile.Part part : file.getParts()) {
+                Path stagedPath = getStagedPath(extents.next());
+                try (DiskFile stagedFile = disk.openForWrite(stagedPath)) {
+                    stagedFile.sync();
+                }
+                disk.rename(stagedPath, directory.resolveDataFile(file.getFileNumber(), part.extension()));
+            }
+            file.verifyContent(byteCount -> guard.checkUsable());
+        }
+    }
+
+    private void skipReceivedBytes() throws IOException {
+        for (; !missingExtents.isEmpty(); missingExtents.removeFirst()) {
+            SnapshotDescriptor.Extent extent = missingExtents.getFirst();
+            try (DiskFile file = disk.openForWrite(getStagedPath(extent))) {
+                nextOffset = extent.startOffset()
+                        + Math.min(file.getSize(), extent.part().length());
+            }
+            if (nextOffset < extent.getEndOffset()) {
+                return;
+            }
+        }
+    }
+
+    private Path getStagedPath(SnapshotDescriptor.Extent extent) {
+        return directory
+                .path()
+                .resolve(STAGED_PREFIX + Long.toHexString(extent.file().getDigest()) + "-"
+                        + extent.part().length() + extent.part().extension());
+    }
+
+    /** No file stays open between calls. */
+    @Override
+    public void close() {}
+}

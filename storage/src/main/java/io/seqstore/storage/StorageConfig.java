@@ -1,0 +1,55 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.settings.Settings;
+import java.security.SecureRandom;
+import java.time.Duration;
+
+/**
+ * Sizes and intervals of one node's storage. See also {@link StorageSettings}.
+ *
+ * @param walBytes a copy is flushed once its oldest unflushed record is this far from the end of the log
+ * @param walSalt an unpredictable value for a new log
+ * @param heapBytes the node's budget for stable batches and id entries that are not in files yet
+ * @param segmentWriteBytes a copy's stable batches are written to its segment once they take this much heap
+ * @param minCompactionOperationCount the fewest droppable operations that start a background compaction
+ */
+public record StorageConfig(
+        long walBytes,
+        int walSalt,
+        long heapBytes,
+        int segmentWriteBytes,
+        int segmentBytes,
+        long minCompactionOperationCount,
+        Duration walSyncInterval,
+        Duration scrubInterval,
+        long scrubBytesPerSecond) {
+    private static final int MEBIBYTE = 1 << 20;
+
+    public static StorageConfig from(Settings settings) {
+        long maxHeapBytes = Runtime.getRuntime().maxMemory();
+        long walBytes = settings.get(StorageSettings.WAL_SIZE);
+        if (walBytes != 0 && walBytes < MEBIBYTE) {
+            throw new IllegalArgumentException(StorageSettings.WAL_SIZE.key() + "=" + walBytes + " is less than 1mb");
+        }
+        return new StorageConfig(
+                walBytes != 0 ? walBytes : Math.clamp(maxHeapBytes / 2, 64 * MEBIBYTE, 256 * MEBIBYTE),
+                new SecureRandom().nextInt(),
+                Math.min(maxHeapBytes / 16, 256L * MEBIBYTE),
+                MEBIBYTE / 4,
+                256 * MEBIBYTE,
+                100_000,
+                settings.get(StorageSettings.WAL_SYNC_INTERVAL),
+                settings.get(StorageSettings.SCRUB_INTERVAL),
+                settings.get(StorageSettings.SCRUB_BYTES_PER_SECOND));
+    }
+
+    /** Returns deterministic sizes at which a few operations cause file rolls, flushes, merges and compactions. */
+    public static StorageConfig ofTiny() {
+        return new StorageConfig(
+                8192, 0x5A17, 16_384, 4096, 2048, 4, Duration.ZERO, Duration.ofMillis(100), 64L * MEBIBYTE);
+    }
+
+    long getWalFileBytes() {
+        return walBytes / 8;
+    }
+}

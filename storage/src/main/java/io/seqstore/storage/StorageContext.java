@@ -1,0 +1,26 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.storage.wal.WriteAheadLog;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+
+/** What the copies of one node share. */
+final class StorageContext {
+    final StorageConfig config;
+    final WriteAheadLog wal;
+    final AtomicLong heapBytes = new AtomicLong();
+    final LongAdder flushCount = new LongAdder();
+    final LongAdder compactionCount = new LongAdder();
+    final LongAdder scrubbedBytes = new LongAdder();
+    volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
+
+    /** Set at shutdown, to cancel merges and compactions. */
+    volatile boolean stopping;
+
+    StorageContext(StorageConfig config, WriteAheadLog wal) {
+        this.config = config;
+        this.wal = wal;
+    }
+}

@@ -1,0 +1,98 @@
+package io.seqstore.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.wal.WalRecord;
+import io.seqstore.storage.wal.WalVisitor;
+import io.seqstore.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the copies of a node from their manifests and applies the log records that follow them. */
+final class StorageRecovery implements WalVisitor {
+    private final Map<ShardId, StoredCopy> copies = new TreeMap<>();
+    private final Map<ShardId, Long> manifestPositions = new TreeMap<>();
+    private final StorageContext context;
+
+    private StorageRecovery(StorageContext context) {
+        this.context = context;
+    }
+
+    /** Opens the log. If its control file is damaged, any copy may have lost records, so all are marked as corrupt. */
+    static WriteAheadLog openLog(Disk disk, Path path, StorageConfig config, CopyDirectories directories)
+            throws IOException {
+        try {
+            return new WriteAheadLog(disk, path, config.getWalFileBytes(), config.walSalt());
+        } catch (CorruptDataException | NoSuchFileException e) {
+            for (ShardId shardId : directories.listShards()) {
+                CopyDirectories.markCorrupt(directories.resolveDirectory(shardId), e.toString());
+            }
+            disk.deleteRecursively(path);
+            return new WriteAheadLog(disk, path, config.getWalFileBytes(), config.walSalt());
+        }
+    }
+
+    /** Returns the intact copies. Corrupt ones are durably marked; any other failure is thrown. */
+    static Map<ShardId, StoredCopy> recoverCopies(StorageContext context, CopyDirectories directories)
+            throws IOException {
+        StorageRecovery recovery = new StorageRecovery(context);
+        for (ShardId shardId : directories.listShards()) {
+            CopyDirectory directory = directories.resolveDirectory(shardId);
+            Manifest manifest = directories.recoverDirectory(directory);
+            if (manifest != null) {
+                recovery.copies.put(shardId, new StoredCopy(shardId, directory, context, manifest));
+                recovery.manifestPositions.put(shardId, manifest.walPosition());
+            }
+        }
+        context.wal.recover(
+                recovery, recovery.manifestPositions.values().stream().reduce(0L, Math::max));
+        recovery.copies.values().forEach(StoredCopy::retainStagedFiles);
+        return recovery.copies;
+    }
+
+    @Override
+    public void onRecord(WalRecord record, long endPosition) throws IOException {
+        applyIfUnflushed(record.shardId(), endPosition, copy -> {
+            copy.log.replayRecord(record, endPosition);
+            if (copy.stableHistory.getUnwrittenHeapBytes() >= context.config.segmentWriteBytes()) {
+                copy.writer.writeBatches();
+            }
+        });
+    }
+
+    @Override
+    public void onCorruption(@Nullable ShardId shardId, long endPosition, String reason) throws IOException {
+        for (ShardId affectedShardId : shardId == null ? manifestPositions.keySet() : Set.of(shardId)) {
+            applyIfUnflushed(affectedShardId, endPosition, copy -> {
+                throw new CorruptDataException(reason);
+            });
+        }
+    }
+
+    private void applyIfUnflushed(ShardId shardId, long endPosition, Consumer<StoredCopy> action) throws IOException {
+        StoredCopy copy = copies.get(shardId);
+        if (copy == null || endPosition <= requireNonNull(manifestPositions.get(shardId))) {
+            return;
+        }
+        try {
+            copy.guard.runMutation(() -> action.accept(copy));
+        } catch (StoreException e) {
+            if (!copy.guard.isMarkedCorrupt()) {
+                throw new IOException("cannot recover " + copy.getDirectory() + ": " + e.getReason(), e);
+            }
+            copies.remove(shardId);
+            copy.close();
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.seqstore.storage;
+
+/**
+ * Counters of one node's storage since it was opened.
+ *
+ * @param walBytes what recovery would read
+ * @param walQueuedBytes appended but not yet durable
+ * @param heapBytes stable batches and id entries that are not in files yet
+ */
+public record StorageStatistics(
+        long walBytes,
+        long walQueuedBytes,
+        long walSyncCount,
+        long walSyncNanos,
+        long heapBytes,
+        long flushCount,
+        long compactionCount,
+        long scrubbedBytes) {}

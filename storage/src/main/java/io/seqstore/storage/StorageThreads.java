@@ -1,0 +1,179 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.ShardId;
+import io.seqstore.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads that drive a {@link NodeStorage}. They are never interrupted, because an interrupt closes a file channel. */
+public final class StorageThreads implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageThreads.class);
+    private static final Duration FLUSH_CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration REWRITE_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final long STALL_NANOS = Duration.ofMillis(1).toNanos();
+
+    /** The flush thread is also woken whenever the log has grown by this much. */
+    private static final int FLUSH_CHECK_BYTES = 1 << 20;
+
+    /** Commits wait while unflushed data exceeds this multiple of its heap budget, which in turn stops its growth. */
+    private static final int STALL_FACTOR = 3;
+
+    private final NodeStorage storage;
+    private final StorageContext context;
+    private final Consumer<Exception> logFailureListener;
+    private final AtomicBoolean failureReported = new AtomicBoolean();
+    private final List<Thread> threads = new ArrayList<>();
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private volatile LongConsumer syncListener = durationNanos -> {};
+    private long scrubDebtBytes;
+
+    private StorageThreads(NodeStorage storage, Consumer<Exception> logFailureListener) {
+        this.storage = storage;
+        this.logFailureListener = logFailureListener;
+        context = storage.context;
+    }
+
+    /**
+     * Starts the threads, on which the listeners run and must not block.
+     *
+     * @param durableListener receives each new durable position
+     * @param logFailureListener called at most once; the storage is then unusable until the process restarts
+     */
+    public static StorageThreads start(
+            NodeStorage storage,
+            LongConsumer durableListener,
+            Consumer<Exception> logFailureListener,
+            BiConsumer<ShardId, Exception> copyFailureListener) {
+        storage.setFailureListener(copyFailureListener);
+        StorageThreads started = new StorageThreads(storage, logFailureListener);
+        started.startThreads(durableListener);
+        return started;
+    }
+
+    /** Sets the listener that receives the duration of each group commit, in nanoseconds. */
+    public void setSyncListener(LongConsumer syncListener) {
+        this.syncListener = syncListener;
+    }
+
+    private void startThreads(LongConsumer durableListener) {
+        Thread flushThread = startLoop("flush", () -> {
+            storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+            LockSupport.parkNanos(context.stopping ? 0 : FLUSH_CHECK_INTERVAL.toNanos());
+        });
+        startLoop("wal", () -> runCommits(durableListener, flushThread));
+        startPeriodic("merge", REWRITE_CHECK_INTERVAL, storage::runMerges);
+        startPeriodic(
+                "compaction", REWRITE_CHECK_INTERVAL, () -> storage.runCompactions(FaultPoints.getWallClockMillis()));
+        if (context.config.scrubBytesPerSecond() > 0) {
+            startPeriodic(
+                    "scrub",
+                    context.config.scrubInterval(),
+                    () -> storage.forEachCopy(copy -> copy.scrubFiles(this::throttleScrub)));
+        }
+    }
+
+    private void runCommits(LongConsumer durableListener, Thread flushThread) throws IOException {
+        WriteAheadLog wal = context.wal;
+        Thread commitThread = Thread.currentThread();
+        wal.setAppendListener(() -> LockSupport.unpark(commitThread));
+        long intervalNanos = context.config.walSyncInterval().toNanos();
+        for (long reportedPosition = 0; !context.stopping; ) {
+            if (wal.getAppendedPosition() == reportedPosition) {
+                wal.commitThrough(reportedPosition); // Throws if another thread's commit failed.
+                LockSupport.parkNanos(REWRITE_CHECK_INTERVAL.toNanos());
+                continue;
+            }
+            long startNanos = System.nanoTime();
+            if (context.heapBytes.get() > STALL_FACTOR * context.config.heapBytes()) {
+                LockSupport.unpark(flushThread);
+                LockSupport.parkNanos(STALL_NANOS);
+            } else if (wal.commitGroup(Long.MAX_VALUE)) {
+                syncListener.accept(System.nanoTime() - startNanos);
+            }
+            long position = wal.getDurablePosition();
+            if (position > reportedPosition) {
+                durableListener.accept(position);
+                if (position / FLUSH_CHECK_BYTES > reportedPosition / FLUSH_CHECK_BYTES) {
+                    LockSupport.unpark(flushThread);
+                }
+                reportedPosition = position;
+            }
+            if (intervalNanos > 0) {
+                waitForStop(startNanos + intervalNanos - System.nanoTime());
+            }
+        }
+    }
+
+    private void throttleScrub(long byteCount) {
+        context.scrubbedBytes.add(byteCount);
+        scrubDebtBytes += byteCount;
+        long bytesPerSecond = context.config.scrubBytesPerSecond();
+        if (scrubDebtBytes >= bytesPerSecond / 8) {
+            if (waitForStop(TimeUnit.SECONDS.toNanos(scrubDebtBytes) / bytesPerSecond)) {
+                throw new CancellationException("storage is closing");
+            }
+            scrubDebtBytes = 0;
+        }
+    }
+
+    private void startPeriodic(String name, Duration interval, Runnable action) {
+        startLoop(name, () -> {
+            if (!waitForStop(interval.toNanos())) {
+                action.run();
+            }
+        });
+    }
+
+    private Thread startLoop(String name, CopyGuard.IoAction iteration) {
+        Thread thread = Thread.ofPlatform().daemon().name("storage-" + name).start(() -> {
+            try {
+                while (!context.stopping) {
+                    iteration.run();
+                }
+            } catch (IOException | RuntimeException | Error e) {
+                if (failureReported.compareAndSet(false, true)) {
+                    LOGGER.error("storage stopped", e);
+                    logFailureListener.accept(e instanceof Exception exception ? exception : new IOException(e));
+                }
+            }
+        });
+        threads.add(thread);
+        return thread;
+    }
+
+    private boolean waitForStop(long timeoutNanos) {
+        try {
+            return stopSignal.await(timeoutNanos, TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(Thread.currentThread().getName() + " was interrupted", e);
+        }
+    }
+
+    /** Cancels merges and compactions, and waits for the threads to end. */
+    @Override
+    public void close() {
+        context.stopping = true;
+        stopSignal.countDown();
+        threads.forEach(LockSupport::unpark);
+        try {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

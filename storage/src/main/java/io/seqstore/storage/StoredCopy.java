@@ -1,0 +1,208 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.replication.port.CopyState;
+import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.replication.port.SnapshotInstaller;
+import io.seqstore.replication.port.StoredOperation;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.history.StableHistory;
+import io.seqstore.storage.idindex.IdKey;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The storage of one shard copy. Beyond the {@link CopyStore} port, its methods are thread-safe. */
+public final class StoredCopy implements CopyStore {
+    private final CopyDirectory directory;
+    private final History historyReader;
+    final CopyGuard guard;
+    final StableHistory stableHistory;
+    final CopyLog log;
+    final CopyWriter writer;
+    final CopyCompactor compactor;
+
+    /** A checkpoint beyond this one was reached by replay, so the files of an unfinished file copy are obsolete. */
+    private long stagingCheckpoint = Long.MAX_VALUE;
+
+    StoredCopy(ShardId shardId, CopyDirectory directory, StorageContext context, Manifest manifest) {
+        this.directory = directory;
+        guard = new CopyGuard(shardId, directory, context);
+        stableHistory = new StableHistory(manifest.files(), manifest.liveDocumentCount(), context.heapBytes);
+        log = new CopyLog(shardId, context.wal, stableHistory, manifest);
+        writer = new CopyWriter(directory, context, guard, log, stableHistory, manifest);
+        compactor = new CopyCompactor(directory, context, guard, log, stableHistory, writer);
+        historyReader = new HistoryReader(guard, log, stableHistory, compactor);
+    }
+
+    public History getHistory() {
+        return historyReader;
+    }
+
+    /** Returns the directory of the copy. Subdirectories whose names start with a letter are left to the caller, and deleted with the copy. */
+    public Path getDirectory() {
+        return directory.path();
+    }
+
+    public CopyStatistics getStatistics() {
+        FileSet files = stableHistory.getFiles();
+        long sizeBytes = stableHistory.getSizeBytes();
+        long liveCount = stableHistory.getLiveDocumentCount();
+        long obsoleteCount = stableHistory.getObsoleteOperationCount();
+        long retainedBytes = (long) ((double) sizeBytes * obsoleteCount / Math.max(1, liveCount + obsoleteCount));
+        return new CopyStatistics(
+                sizeBytes,
+                retainedBytes,
+                liveCount,
+                obsoleteCount,
+                files.segments().size(),
+                files.runs().size());
+    }
+
+    /** Blocks until the copy's files hold everything appended so far. */
+    public void flush() {
+        writer.flush();
+    }
+
+    /** Flushes, and blocks until everything that the retention floor and the leases allow is dropped. */
+    public void compact() throws IOException {
+        compactor.compact(FaultPoints.getWallClockMillis());
+    }
+
+    /**
+     * Verifies every checksum in the copy's data files. Corruption fails the copy and is thrown.
+     *
+     * @param progressListener receives the byte count of each read, and may block to limit the rate
+     */
+    public void scrubFiles(LongConsumer progressListener) {
+        // Each file is pinned separately, so that a slow scrub does not delay the deletion of replaced files.
+        for (DataFile listedFile : stableHistory.getFiles().getFiles()) {
+            var _ = guard.callGuarded(() -> {
+                for (DataFile file : stableHistory.getFiles().getFiles()) {
+                    if (file.getFileNumber() == listedFile.getFileNumber()) {
+                        file.verifyContent(progressListener);
+                    }
+                }
+                return true;
+            });
+        }
+        var _ = guard.callGuarded(() -> Manifest.readFile(directory));
+    }
+
+    @Override
+    public CopyState getState() {
+        return log.getState();
+    }
+
+    @Override
+    public List<Batch> getTailBatches() {
+        return log.getTailBatches();
+    }
+
+    @Override
+    public long appendBatch(Batch batch) {
+        guard.checkUsable();
+        return log.appendBatch(batch);
+    }
+
+    @Override
+    public long appendVoid(long fromSeqNo, long toSeqNo) {
+        guard.checkUsable();
+        return log.appendVoid(fromSeqNo, toSeqNo);
+    }
+
+    @Override
+    public long appendState(long term, long historyId, long retentionFloor) {
+        guard.checkUsable();
+        return log.appendState(term, historyId, retentionFloor);
+    }
+
+    @Override
+    public void advanceGlobalCheckpoint(long globalCheckpoint) {
+        guard.runMutation(() -> log.advanceGlobalCheckpoint(globalCheckpoint));
+    }
+
+    @Override
+    public @Nullable DocumentVersion findVersion(String id) {
+        return guard.callGuarded(() -> Optional.ofNullable(stableHistory.findVersion(id)))
+                .orElse(null);
+    }
+
+    @Override
+    public @Nullable StoredOperation findOperation(long seqNo) {
+        return guard.callGuarded(() -> Optional.ofNullable(loadOperation(seqNo)))
+                .orElse(null);
+    }
+
+    private @Nullable StoredOperation loadOperation(long seqNo) throws IOException {
+        Batch batch = stableHistory.findCeilingBatch(seqNo);
+        int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
+        if (batch == null || index < 0) {
+            return null;
+        }
+        if (batch.getType(index) == OperationType.INDEX) {
+            batch.getSources().prefetchSource(batch.getSourceIndex(index));
+        }
+        return new StoredOperation(batch, index);
+    }
+
+    @Override
+    public long findRequest(RequestId requestId) {
+        return guard.callGuarded(() -> Optional.ofNullable(stableHistory.findValue(IdKey.ofRequest(requestId))))
+                .map(DocumentVersion::seqNo)
+                .orElse(Operation.NO_SEQ_NO);
+    }
+
+    @Override
+    public long getUnreplayableSeqNo() {
+        return historyReader.getUnreplayableSeqNo();
+    }
+
+    @Override
+    public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
+        return historyReader.readOverlappingBatches(fromSeqNo, toSeqNo, maxBytes);
+    }
+
+    @Override
+    public FileSnapshot openSnapshot() {
+        return new SnapshotSource(directory, guard, writer);
+    }
+
+    @Override
+    public SnapshotInstaller beginInstall(byte[] descriptor) throws IOException {
+        guard.checkUsable();
+        retainStagedFiles();
+        return new SnapshotTarget(directory, guard, writer, compactor, descriptor);
+    }
+
+    /** Keeps the files of an unfinished file copy until the checkpoint advances. */
+    synchronized void retainStagedFiles() {
+        stagingCheckpoint = log.getGlobalCheckpoint();
+    }
+
+    synchronized void deleteObsoleteStagedFiles() {
+        if (log.getGlobalCheckpoint() > stagingCheckpoint) {
+            stagingCheckpoint = Long.MAX_VALUE;
+            guard.runMutation(() -> SnapshotTarget.deleteStagedFiles(directory, Set.of()));
+        }
+    }
+
+    /** Waits for running file operations, without flushing. */
+    void close() throws IOException {
+        guard.markClosed();
+        compactor.runExclusively(writer::close);
+    }
+}

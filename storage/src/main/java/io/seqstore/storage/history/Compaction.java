@@ -1,0 +1,155 @@
+package io.seqstore.storage.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.storage.idindex.IdEntry;
+import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.idindex.IdRunMerger;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.segment.Segment;
+import io.seqstore.storage.segment.SegmentAppender;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/**
+ * Writes the files that replace a sealed {@link FileSet}, without the tombstones up to a limit and the versions that
+ * operations up to that limit superseded. All are dropped in one commit, so no version outlives its tombstone.
+ */
+public final class Compaction {
+    /** A request that generated no id is forgotten only when it is old by the clock and by sequence numbers. */
+    private static final long REQUEST_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
+
+    private static final long REQUEST_RETENTION_SEQ_NOS = 1 << 20;
+
+    private final FileSet input;
+    private final long limitSeqNo;
+    private final Runnable cancellationCheck;
+    private final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
+    private final List<Segment> outputSegments = new ArrayList<>();
+    private final List<DataFile> createdFiles = new ArrayList<>();
+    private final List<DataFile> replacedFiles = new ArrayList<>();
+    private @Nullable IdRun outputRun;
+
+    /** @param cancellationCheck called often; it throws to abandon the work */
+    public Compaction(FileSet input, long limitSeqNo, Runnable cancellationCheck) {
+        this.input = input;
+        this.limitSeqNo = limitSeqNo;
+        this.cancellationCheck = cancellationCheck;
+    }
+
+    /** Reports each sequence number that the operations in an inclusive range make droppable. It reads no source. */
+    public static void findDroppable(FileSet files, long fromSeqNo, long toSeqNo, LongConsumer consumer)
+            throws IOException {
+        files.visitBatches(fromSeqNo, toSeqNo, (segment, location) -> {
+            Batch batch = segment.readMetadata(location);
+            int endIndex = batch.isAppendOnly() ? 0 : batch.findCeilingIndex(toSeqNo + 1);
+            for (int index = batch.findCeilingIndex(fromSeqNo); index < endIndex; index++) {
+                if (batch.getPreviousSeqNo(index) >= 0) {
+                    consumer.accept(batch.getPreviousSeqNo(index));
+                }
+                if (batch.getType(index) == OperationType.DELETE) {
+                    consumer.accept(batch.getSeqNo(index));
+                }
+            }
+            return true;
+        });
+    }
+
+    /** Writes and syncs the new files. Returns false, having written nothing, if no operation can be dropped. */
+    public boolean writeFiles(CopyDirectory directory, int segmentBytes, long nowMillis) throws IOException {
+        findDroppable(input, input.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
+        if (droppedSeqNos.isEmpty()) {
+            return false;
+        }
+        List<Segment> group = new ArrayList<>();
+        long previousRank = 0;
+        for (Segment segment : input.segments()) {
+            long rank = droppedSeqNos.rankLong(segment.getInfo().lastSeqNo());
+            if (rank > previousRank || segment.getInfo().dataBytes() < segmentBytes / 16) {
+                group.add(segment);
+            } else {
+                rewriteSegments(group, directory, segmentBytes);
+                group.clear();
+                outputSegments.add(segment);
+            }
+            previousRank = rank;
+        }
+        rewriteSegments(group, directory, segmentBytes);
+        FaultPoints.hit("compaction.segments_written");
+        outputRun = IdRunMerger.mergeRuns(directory, input.runs(), entry -> isRetained(entry, nowMillis));
+        createdFiles.add(outputRun);
+        replacedFiles.addAll(input.runs());
+        return true;
+    }
+
+    /** Returns the segments that replace those of the input. */
+    public List<Segment> getOutputSegments() {
+        return outputSegments;
+    }
+
+    public List<DataFile> getCreatedFiles() {
+        return createdFiles;
+    }
+
+    public List<DataFile> getReplacedFiles() {
+        return replacedFiles;
+    }
+
+    /** Returns {@code current}, which extends the input, with the input replaced by the output. */
+    public FileSet applyTo(FileSet current) {
+        return new FileSet(
+                Stream.concat(
+                                outputSegments.stream(),
+                                current.segments().stream()
+                                        .skip(input.segments().size()))
+                        .toList(),
+                current.withRun(input.runs(), requireNonNull(outputRun)).runs(),
+                limitSeqNo,
+                Math.max(input.unreplayableSeqNo(), droppedSeqNos.last()));
+    }
+
+    private void rewriteSegments(List<Segment> segments, CopyDirectory directory, int segmentBytes) throws IOException {
+        try (SegmentAppender appender = new SegmentAppender(directory, List.of(), segmentBytes, limitSeqNo)) {
+            input.withSegments(segments).visitBatches(0, Long.MAX_VALUE, (segment, location) -> {
+                cancellationCheck.run();
+                Batch batch = segment.readBatch(location);
+                if (IntStream.range(0, batch.getOperationCount())
+                        .anyMatch(index -> droppedSeqNos.contains(batch.getSeqNo(index)))) {
+                    appender.appendOperations(batch, seqNo -> !droppedSeqNos.contains(seqNo));
+                } else {
+                    appender.appendBatch(batch);
+                }
+                return true;
+            });
+            appender.sealSegment();
+            List<Segment> written = appender.publishSegments();
+            outputSegments.addAll(written);
+            createdFiles.addAll(written);
+            replacedFiles.addAll(segments);
+        }
+    }
+
+    private boolean isRetained(IdEntry entry, long nowMillis) {
+        cancellationCheck.run();
+        long seqNo = entry.value().seqNo();
+        if (!entry.value().deleted() || seqNo > limitSeqNo) {
+            return true;
+        }
+        RequestId requestId = entry.key().toRequestId();
+        return requestId != null
+                && (limitSeqNo - seqNo < REQUEST_RETENTION_SEQ_NOS
+                        || nowMillis - requestId.getTimestampMillis() < REQUEST_RETENTION_MILLIS);
+    }
+}

@@ -1,0 +1,91 @@
+package io.seqstore.storage.history;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.idindex.IdRunInfo;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.segment.BatchLocation;
+import io.seqstore.storage.segment.Segment;
+import io.seqstore.storage.segment.SegmentInfo;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The data files of a copy at one moment, oldest first, with the limits that compaction left. */
+public record FileSet(List<Segment> segments, List<IdRun> runs, long compactedSeqNo, long unreplayableSeqNo) {
+    public static final FileSet EMPTY = new FileSet(List.of(), List.of(), -1, -1);
+
+    /** Receives batches in sequence order. */
+    @FunctionalInterface
+    public interface BatchVisitor {
+        /** Returns whether to continue. */
+        boolean visitBatch(Segment segment, BatchLocation location) throws IOException;
+    }
+
+    /** Opens no file. */
+    public static FileSet readFrom(WireReader reader, CopyDirectory directory) {
+        return new FileSet(
+                reader.readList(entry -> new Segment(directory, SegmentInfo.readFrom(entry))),
+                reader.readList(entry -> new IdRun(directory, IdRunInfo.readFrom(entry))),
+                reader.readLong(),
+                reader.readLong());
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeCollection(segments, (segment, entry) -> segment.getInfo().writeTo(entry));
+        writer.writeCollection(runs, (run, entry) -> run.getInfo().writeTo(entry));
+        writer.writeLong(compactedSeqNo).writeLong(unreplayableSeqNo);
+    }
+
+    public List<DataFile> getFiles() {
+        return Stream.<DataFile>concat(segments.stream(), runs.stream()).toList();
+    }
+
+    public long getSizeBytes() {
+        return getFiles().stream().mapToLong(DataFile::getSizeBytes).sum();
+    }
+
+    public long getOperationCount() {
+        return segments.stream()
+                .mapToLong(segment -> segment.getInfo().operationCount())
+                .sum();
+    }
+
+    public FileSet withSegments(List<Segment> newSegments) {
+        return new FileSet(newSegments, runs, compactedSeqNo, unreplayableSeqNo);
+    }
+
+    /** Replaces the adjacent {@code oldRuns} with {@code run}, or appends it if there are none. */
+    public FileSet withRun(List<IdRun> oldRuns, IdRun run) {
+        List<IdRun> newRuns = new ArrayList<>(runs);
+        newRuns.add(oldRuns.isEmpty() ? runs.size() : runs.indexOf(oldRuns.getFirst()), run);
+        newRuns.removeAll(oldRuns);
+        return new FileSet(segments, List.copyOf(newRuns), compactedSeqNo, unreplayableSeqNo);
+    }
+
+    /** Returns the index of the first segment that ends at or after {@code seqNo}, or the segment count. */
+    int findCeilingIndex(long seqNo) {
+        int index = segments.size();
+        while (index > 0 && segments.get(index - 1).getInfo().lastSeqNo() >= seqNo) {
+            index--;
+        }
+        return index;
+    }
+
+    /** Visits the batches that overlap an inclusive range. */
+    public void visitBatches(long fromSeqNo, long toSeqNo, BatchVisitor visitor) throws IOException {
+        for (Segment segment : segments.subList(findCeilingIndex(fromSeqNo), segments.size())) {
+            for (int index = segment.findCeilingIndex(fromSeqNo);
+                    index < segment.getInfo().batchCount();
+                    index++) {
+                BatchLocation location = segment.readLocation(index);
+                if (location.firstSeqNo() > toSeqNo || !visitor.visitBatch(segment, location)) {
+                    return;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,257 @@
+package io.seqstore.storage.history;
+
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.GeneratedIds;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.storage.idindex.IdKey;
+import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.idindex.IdTable;
+import io.seqstore.storage.segment.Segment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a copy with the stable batches and id entries that are not in them yet. Thread-safe: the monitor guards
+ * the fields and is never held during I/O. Callers that read pin an epoch of the {@link FileReclaimer}.
+ */
+public final class StableHistory {
+    /** The heap that a decoded batch takes beyond its encoding. */
+    private static final int BATCH_OVERHEAD_BYTES = 768;
+
+    private final AtomicLong nodeHeapBytes;
+    private final NavigableMap<Long, Batch> unwrittenByLastSeqNo = new TreeMap<>();
+    private volatile FileSet files;
+    private IdTable activeTable = new IdTable();
+    private IdTable frozenTable = new IdTable();
+    private long liveDocumentCount;
+    private long unwrittenBytes;
+    private long unwrittenOperationCount;
+    private long heapBytes;
+
+    /** @param nodeHeapBytes the sum of {@link #getHeapBytes} over the node, which this object keeps current */
+    public StableHistory(FileSet files, long liveDocumentCount, AtomicLong nodeHeapBytes) {
+        this.files = files;
+        this.liveDocumentCount = liveDocumentCount;
+        this.nodeHeapBytes = nodeHeapBytes;
+    }
+
+    /** Appends the next stable batch. One of generated ids takes no time per operation. */
+    public synchronized void addBatch(Batch batch) {
+        int operationCount = batch.getOperationCount();
+        if (batch.hasOnlyGeneratedIds()
+                && batch.isAppendOnly()
+                && batch.getRequestIds().size() == 1) {
+            addRequest(batch, 0, true);
+            liveDocumentCount += operationCount;
+        } else {
+            addOperations(batch);
+        }
+        unwrittenByLastSeqNo.put(batch.getLastSeqNo(), batch);
+        unwrittenBytes += batch.getEncodedLength();
+        unwrittenOperationCount += operationCount;
+        updateHeapBytes();
+    }
+
+    private void addOperations(Batch batch) {
+        int requestStartIndex = 0;
+        boolean hasGeneratedId = false;
+        for (int index = 0; index < batch.getOperationCount(); index++) {
+            if (batch.hasGeneratedId(index)) {
+                hasGeneratedId = true;
+            } else {
+                activeTable.putEntry(IdKey.ofDocument(batch.getId(index)), DocumentVersion.of(batch, index));
+            }
+            liveDocumentCount += (batch.getType(index) == OperationType.INDEX ? 1 : 0)
+                    - (batch.getPreviousSeqNo(index) >= 0 ? 1 : 0);
+            if (index + 1 == batch.getOperationCount()
+                    || !batch.getRequestId(index + 1).equals(batch.getRequestId(index))) {
+                addRequest(batch, requestStartIndex, hasGeneratedId);
+                requestStartIndex = index + 1;
+                hasGeneratedId = false;
+            }
+        }
+    }
+
+    private void addRequest(Batch batch, int startIndex, boolean hasGeneratedId) {
+        activeTable.putEntry(
+                IdKey.ofRequest(batch.getRequestId(startIndex)),
+                new DocumentVersion(batch.getSeqNo(startIndex), 0, 0, !hasGeneratedId));
+    }
+
+    public @Nullable DocumentVersion findValue(IdKey key) throws IOException {
+        DocumentVersion value;
+        List<IdRun> runs;
+        synchronized (this) {
+            value = activeTable.findValue(key);
+            value = value != null ? value : frozenTable.findValue(key);
+            runs = files.runs();
+        }
+        for (int index = runs.size() - 1; value == null && index >= 0; index--) {
+            value = runs.get(index).findValue(key);
+        }
+        return value;
+    }
+
+    /** Returns the newest operation on a document. One that names a generated id follows the one that generated it. */
+    public @Nullable DocumentVersion findVersion(String id) throws IOException {
+        DocumentVersion explicitVersion = findValue(IdKey.ofDocument(id));
+        GeneratedIds.ParsedId parsed = explicitVersion == null ? GeneratedIds.parseId(id) : null;
+        if (parsed == null) {
+            return explicitVersion;
+        }
+        DocumentVersion request = findValue(IdKey.ofRequest(parsed.requestId()));
+        Batch batch = request == null ? null : findCeilingBatch(request.seqNo());
+        if (request == null || batch == null) {
+            return null;
+        }
+        // Items that failed took no sequence number, so the operation is at or before this index.
+        for (int index = batch.findCeilingIndex(request.seqNo() + parsed.itemIndex() + 1) - 1;
+                index >= 0 && batch.getSeqNo(index) >= request.seqNo();
+                index--) {
+            if (batch.getItemIndex(index) <= parsed.itemIndex()
+                    && batch.getRequestId(index).equals(parsed.requestId())) {
+                return batch.getItemIndex(index) == parsed.itemIndex() && batch.hasGeneratedId(index)
+                        ? DocumentVersion.of(batch, index)
+                        : null;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the first batch that ends at or after {@code seqNo}. Its blocks may be loaded on use. */
+    public @Nullable Batch findCeilingBatch(long seqNo) throws IOException {
+        Segment segment;
+        synchronized (this) {
+            int segmentIndex = files.findCeilingIndex(seqNo);
+            if (segmentIndex == files.segments().size()) {
+                Map.Entry<Long, Batch> entry = unwrittenByLastSeqNo.ceilingEntry(seqNo);
+                return entry == null ? null : entry.getValue();
+            }
+            segment = files.segments().get(segmentIndex);
+        }
+        return segment.readMetadata(segment.readLocation(segment.findCeilingIndex(seqNo)));
+    }
+
+    /** Returns the whole batches that overlap an inclusive range, stopping once they total {@code maxBytes}. */
+    public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) throws IOException {
+        if (fromSeqNo > toSeqNo) {
+            return List.of();
+        }
+        FileSet currentFiles;
+        List<Batch> unwritten;
+        synchronized (this) {
+            currentFiles = files;
+            unwritten = getUnwrittenBatches(fromSeqNo, toSeqNo, maxBytes);
+        }
+        BatchCollector collector = new BatchCollector(maxBytes);
+        currentFiles.visitBatches(
+                fromSeqNo, toSeqNo, (segment, location) -> collector.addBatch(segment.readBatch(location)));
+        unwritten.forEach(collector::addBatch);
+        return collector.batches;
+    }
+
+    public synchronized List<Batch> getUnwrittenBatches(long fromSeqNo, long toSeqNo, long maxBytes) {
+        BatchCollector collector = new BatchCollector(maxBytes);
+        for (Batch batch : unwrittenByLastSeqNo.tailMap(fromSeqNo, true).values()) {
+            if (batch.getFirstSeqNo() > toSeqNo || !collector.addBatch(batch)) {
+                break;
+            }
+        }
+        return collector.batches;
+    }
+
+    /** Publishes {@code segments}, which now also hold the first {@code batchCount} unwritten batches. */
+    public synchronized void publishSegments(List<Segment> segments, int batchCount) {
+        files = files.withSegments(segments);
+        for (int index = 0; index < batchCount; index++) {
+            Batch batch = unwrittenByLastSeqNo.pollFirstEntry().getValue();
+            unwrittenBytes -= batch.getEncodedLength();
+            unwrittenOperationCount -= batch.getOperationCount();
+        }
+        updateHeapBytes();
+    }
+
+    /** Returns the id entries so far, which no longer change. They stay visible until {@link #publishFrozenTable}. */
+    public synchronized IdTable freezeTable() {
+        frozenTable = activeTable;
+        activeTable = new IdTable();
+        return frozenTable;
+    }
+
+    public synchronized void publishFrozenTable(IdRun run) {
+        files = files.withRun(List.of(), run);
+        frozenTable = new IdTable();
+        updateHeapBytes();
+    }
+
+    /** Publishes the result of a merge or compaction. */
+    public synchronized void publishFiles(FileSet newFiles) {
+        files = newFiles;
+    }
+
+    /** Replaces everything. */
+    public synchronized void resetContent(FileSet newFiles, long newLiveDocumentCount) {
+        publishSegments(List.of(), unwrittenByLastSeqNo.size());
+        files = newFiles;
+        liveDocumentCount = newLiveDocumentCount;
+        activeTable = new IdTable();
+        frozenTable = new IdTable();
+        updateHeapBytes();
+    }
+
+    public FileSet getFiles() {
+        return files;
+    }
+
+    public synchronized long getLiveDocumentCount() {
+        return liveDocumentCount;
+    }
+
+    /** Returns the number of superseded versions and tombstones. */
+    public synchronized long getObsoleteOperationCount() {
+        return files.getOperationCount() + unwrittenOperationCount - liveDocumentCount;
+    }
+
+    public synchronized long getSizeBytes() {
+        return files.getSizeBytes() + unwrittenBytes;
+    }
+
+    public synchronized long getUnwrittenHeapBytes() {
+        return unwrittenBytes + (long) BATCH_OVERHEAD_BYTES * unwrittenByLastSeqNo.size();
+    }
+
+    public synchronized long getHeapBytes() {
+        return heapBytes;
+    }
+
+    private void updateHeapBytes() {
+        long newHeapBytes = getUnwrittenHeapBytes() + activeTable.getHeapBytes() + frozenTable.getHeapBytes();
+        nodeHeapBytes.addAndGet(newHeapBytes - heapBytes);
+        heapBytes = newHeapBytes;
+    }
+
+    private static final class BatchCollector {
+        final List<Batch> batches = new ArrayList<>();
+        private long remainingBytes;
+
+        BatchCollector(long maxBytes) {
+            remainingBytes = Math.max(1, maxBytes);
+        }
+
+        /** Adds {@code batch} unless the limit was reached, and returns whether another batch would be added. */
+        boolean addBatch(Batch batch) {
+            if (remainingBytes > 0) {
+                batches.add(batch);
+                remainingBytes -= batch.getEncodedLength();
+            }
+            return remainingBytes > 0;
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.seqstore.storage.idindex;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.common.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** A document id or a request id, encoded, with its hash. */
+public record IdKey(byte[] bytes, long hash) {
+    /** UTF-8 never contains this byte, so a request key equals no document key. */
+    private static final byte REQUEST_PREFIX = (byte) 0xFF;
+
+    private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+    public static IdKey ofDocument(String id) {
+        return ofBytes(id.getBytes(UTF_8));
+    }
+
+    public static IdKey ofRequest(RequestId requestId) {
+        byte[] bytes = new byte[1 + 2 * Long.BYTES];
+        bytes[0] = REQUEST_PREFIX;
+        LittleEndian.putLong(bytes, 1, requestId.high());
+        LittleEndian.putLong(bytes, 1 + Long.BYTES, requestId.low());
+        return ofBytes(bytes);
+    }
+
+    static IdKey ofBytes(byte[] bytes) {
+        return new IdKey(bytes, HASHER.hashBytesToLong(bytes));
+    }
+
+    /** Returns null for a document key. */
+    public @Nullable RequestId toRequestId() {
+        return bytes[0] == REQUEST_PREFIX ? RequestId.readFrom(new WireReader(bytes, 1, 2 * Long.BYTES)) : null;
+    }
+
+    /** Returns the upper 31 bits of the hash, by which runs are ordered. */
+    int getSortKey() {
+        return (int) (hash >>> 33);
+    }
+}

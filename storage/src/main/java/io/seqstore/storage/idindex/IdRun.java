@@ -1,0 +1,85 @@
+package io.seqstore.storage.idindex;
+
+import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.io.FileFormat;
+import io.seqstore.storage.io.LazyMapping;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable, memory-mapped hash table. Every lookup verifies the checksums of the bytes that it uses. */
+public final class IdRun implements DataFile {
+    static final String EXTENSION = ".ids";
+
+    private final IdRunInfo info;
+    private final LazyMapping mapping;
+
+    public IdRun(CopyDirectory directory, IdRunInfo info) {
+        this.info = info;
+        mapping = new LazyMapping(directory.disk(), directory.resolveDataFile(info.fileNumber(), EXTENSION), null);
+    }
+
+    public IdRunInfo getInfo() {
+        return info;
+    }
+
+    public @Nullable DocumentVersion findValue(IdKey key) throws IOException {
+        byte[] slot = readSlot(BucketSlot.getBucketIndex(key, info.bucketCount()));
+        DocumentVersion value = null;
+        if (BucketSlot.mayContainKey(slot, key)) {
+            WireReader bucket = readBucket(slot);
+            while (value == null && bucket.hasRemaining()) {
+                value = IdEntry.readIfMatching(bucket, key);
+            }
+        }
+        return value;
+    }
+
+    byte[] readSlot(int bucketIndex) throws IOException {
+        return mapping.readChecksummed(BucketSlot.getSlotOffset(bucketIndex), BucketSlot.SLOT_BYTES);
+    }
+
+    WireReader readBucket(byte[] slot) throws IOException {
+        byte[] bucket = mapping.readChecksummed(
+                LittleEndian.getLong(slot, BucketSlot.BUCKET_OFFSET_FIELD),
+                LittleEndian.getInt(slot, BucketSlot.BUCKET_LENGTH_FIELD));
+        return new WireReader(bucket, 0, bucket.length - Integer.BYTES);
+    }
+
+    @Override
+    public long getFileNumber() {
+        return info.fileNumber();
+    }
+
+    @Override
+    public List<Part> getParts() {
+        return List.of(new Part(EXTENSION, info.fileBytes()));
+    }
+
+    @Override
+    public long getDigest() {
+        return info.digest();
+    }
+
+    @Override
+    public long computeDigest(LongConsumer progressListener) throws IOException {
+        FileFormat.ID_RUN.verifyHeader(mapping.readBytes(0, FileFormat.HEADER_BYTES), mapping.getPath());
+        long digest = 0;
+        for (int bucketIndex = 0; bucketIndex < info.bucketCount(); bucketIndex++) {
+            byte[] bucket = readBucket(readSlot(bucketIndex)).getBuffer();
+            digest = DataFile.extendDigest(digest, LittleEndian.getInt(bucket, bucket.length - Integer.BYTES));
+            progressListener.accept((long) bucket.length + BucketSlot.SLOT_BYTES);
+        }
+        return digest;
+    }
+
+    @Override
+    public void close() {
+        mapping.close();
+    }
+}

@@ -1,0 +1,87 @@
+package io.seqstore.storage.idindex;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.storage.io.CopyDirectory;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The entries that are in no run yet: an open-addressing hash table in two flat arrays. Not thread-safe while it changes. */
+public final class IdTable {
+    private final WireWriter entries = new WireWriter(0);
+
+    /** Each slot is 0, or a sort key in the upper half with the entry's offset plus 1 in the lower half. */
+    private long[] slots = new long[8];
+
+    private int entryCount;
+
+    /** Adds an entry, replacing one with the same key. */
+    public void putEntry(IdKey key, DocumentVersion value) {
+        if (2 * entryCount >= slots.length) {
+            growSlots();
+        }
+        int index = findSlot(key);
+        if (slots[index] == 0) {
+            entryCount++;
+        }
+        slots[index] = ((long) key.getSortKey() << 32) | (entries.getLength() + 1);
+        new IdEntry(key, value).writeTo(entries);
+    }
+
+    public @Nullable DocumentVersion findValue(IdKey key) {
+        long slot = slots[findSlot(key)];
+        return slot == 0 ? null : IdEntry.readIfMatching(openEntry(slot), key);
+    }
+
+    public boolean isEmpty() {
+        return entryCount == 0;
+    }
+
+    public long getHeapBytes() {
+        return isEmpty() ? 0 : entries.getBuffer().length + (long) slots.length * Long.BYTES;
+    }
+
+    /** Writes and syncs the entries as a new run. */
+    public IdRun writeRun(CopyDirectory directory) throws IOException {
+        try (IdRunWriter writer = new IdRunWriter(directory, entryCount)) {
+            for (long slot :
+                    Arrays.stream(slots).filter(value -> value != 0).sorted().toArray()) {
+                writer.appendEntry(IdEntry.readFrom(openEntry(slot)));
+            }
+            return writer.finishRun();
+        }
+    }
+
+    private int findSlot(IdKey key) {
+        int mask = slots.length - 1;
+        for (int index = key.getSortKey() & mask; ; index = (index + 1) & mask) {
+            long slot = slots[index];
+            if (slot == 0
+                    || ((slot >>> 32) == key.getSortKey() && IdEntry.readIfMatching(openEntry(slot), key) != null)) {
+                return index;
+            }
+        }
+    }
+
+    private WireReader openEntry(long slot) {
+        int offset = (int) slot - 1;
+        return new WireReader(entries.getBuffer(), offset, entries.getLength() - offset);
+    }
+
+    private void growSlots() {
+        long[] grown = new long[2 * slots.length];
+        int mask = grown.length - 1;
+        for (long slot : slots) {
+            if (slot != 0) {
+                int index = (int) (slot >>> 32) & mask;
+                while (grown[index] != 0) {
+                    index = (index + 1) & mask;
+                }
+                grown[index] = slot;
+            }
+        }
+        slots = grown;
+    }
+}

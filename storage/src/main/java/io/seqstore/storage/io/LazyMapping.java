@@ -1,0 +1,60 @@
+package io.seqstore.storage.io;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.LittleEndian;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A file that is mapped on first use, so that a restart and a cold file cost nothing. Thread-safe. */
+public final class LazyMapping implements AutoCloseable {
+    private final Disk disk;
+    private final Path path;
+    private volatile @Nullable MappedFile mapping;
+
+    /** A non-null {@code content} is used instead of a mapping. */
+    public LazyMapping(Disk disk, Path path, byte @Nullable [] content) {
+        this.disk = disk;
+        this.path = path;
+        mapping = content == null ? null : new MappedFile(MemorySegment.ofArray(content), () -> {});
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    public byte[] readBytes(long offset, int length) throws IOException {
+        MappedFile current = mapping;
+        return (current != null ? current : mapFile()).readBytes(offset, length);
+    }
+
+    /** Reads and verifies a range that ends with the checksum of its other bytes. */
+    public byte[] readChecksummed(long offset, int length) throws IOException {
+        byte[] bytes = readBytes(offset, length);
+        int checksumOffset = length - Integer.BYTES;
+        if (Checksums.computeCrc32c(bytes, 0, checksumOffset) != LittleEndian.getInt(bytes, checksumOffset)) {
+            throw new CorruptDataException("checksum mismatch in " + path + " at offset=" + offset);
+        }
+        return bytes;
+    }
+
+    private synchronized MappedFile mapFile() throws IOException {
+        MappedFile current = mapping;
+        if (current == null) {
+            current = disk.mapFile(path);
+            mapping = current;
+        }
+        return current;
+    }
+
+    @Override
+    public synchronized void close() {
+        MappedFile current = mapping;
+        mapping = null;
+        if (current != null) {
+            current.close();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Segments: the stable batches of a copy in sequence order, each with an index from sequence number to file offset. */
+package io.seqstore.storage.segment;

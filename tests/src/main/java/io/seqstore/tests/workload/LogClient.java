@@ -27,14 +27,15 @@ final class LogClient {
     }
 
     /** Uses generated ids, or client ids with one retry on {@code retryClient}, where 409 means "already stored". */
-    boolean writeBulk(JsonClient client, JsonClient retryClient, int maxBulkSize) {
-        int size = 1 + ThreadLocalRandom.current().nextInt(maxBulkSize);
+    boolean writeBulk(JsonClient client, JsonClient retryClient, WorkloadOptions options) {
+        int size = 1 + ThreadLocalRandom.current().nextInt(options.maxBulkSize);
         boolean clientIds = ThreadLocalRandom.current().nextInt(3) == 0;
         long firstValue = recorder.reserveValues(size);
         StringBuilder body = new StringBuilder();
         for (long value = firstValue; value < firstValue + size; value++) {
             body.append(clientIds ? "{\"create\":{\"_id\":\"log-" + value + "\"}}\n" : "{\"index\":{}}\n");
-            body.append(Documents.formatSource(value, firstValue)).append('\n');
+            String source = Documents.formatSource(value, firstValue);
+            body.append('{').repeat(' ', options.paddingBytes).append(source, 1, source.length()).append('\n');
         }
         Event.Bulk bulk = sendBulk(client, body.toString(), firstValue, size);
         boolean acknowledged = bulk.acknowledgedVersions().size() == size;

@@ -80,7 +80,7 @@ public final class Workload implements AutoCloseable {
             startClient(
                     writer,
                     options.bulkDelayMillis,
-                    client -> logs.writeBulk(client, selectRandom(clients), options.maxBulkSize));
+                    client -> logs.writeBulk(client, selectRandom(clients), options));
         }
         for (int group = 0; group < options.clientGroupCount; group++) {
             startClient(group, 15, registers::writeRegister);

@@ -26,6 +26,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -175,6 +177,15 @@ final class FaultScenario implements AutoCloseable {
         }
     }
 
+    /** Compacts until the node's copy of the first register shard can no longer replay from {@code seqNo}. */
+    void compactHistoryPast(long seqNo, String name) {
+        String path = "/" + REGISTERS + "/_operations?shard=0&size=1&from_seq_no=" + seqNo + "&preference=_only_nodes:" + name;
+        waitUntil(path + " returns 410", () -> {
+            requestCompaction(name);
+            return cluster.getClient(name).get(path).status() == 410;
+        });
+    }
+
     void stopNode(String name) throws Exception {
         logStep("stop " + name);
         cluster.stopNodes(name);
@@ -196,7 +207,7 @@ final class FaultScenario implements AutoCloseable {
     }
 
     void cutPower(String... names) throws IOException {
-        injectFault(new Fault.PowerLoss(), names);
+        injectFault(new Fault.PowerLoss(), Stream.of(names).filter(cluster::isRunning).toArray(String[]::new));
         for (String name : names) {
             waitForExit(name);
         }
@@ -303,28 +314,27 @@ final class FaultScenario implements AutoCloseable {
         logStep("no copy on " + name + " is in sync");
     }
 
-    /** Ends the workload and checks its history. No node may have exited on its own since the last recovery. */
-    void checkPromises() throws Exception {
-        checkHistory(false);
+    /** Ends the workload, checks its history and returns the number of requests by category. */
+    Map<String, Long> checkPromises() throws Exception { return checkHistory(false);
     }
 
     void checkPromisesAllowingFileCopy() throws Exception {
         checkHistory(true);
     }
 
-    private void checkHistory(boolean fileCopyAllowed) throws Exception {
+    private Map<String, Long> checkHistory(boolean fileCopyAllowed) throws Exception {
         runWorkload(500);
         logStep("stop the workload");
         workload.close();
         assertThat(cluster.getNodes()).as("nodes that exited").allMatch(node -> cluster.isRunning(node.name()));
         History history = FinalReader.appendFinalReads(History.read(historyFile), getUrls());
         Violations violations = HistoryChecker.checkHistory(history, fileCopyAllowed);
-        String report = HistoryChecker.countEvents(history) + "\n" + violations;
+        Map<String, Long> counts = HistoryChecker.countEvents(history); String report = counts + "\n" + violations;
         Files.writeString(historyFile.resolveSibling("report.txt"), report + "\n");
         assertThat(violations.getViolatedRules())
                 .withFailMessage("%s: %s", historyFile, report)
                 .isEmpty();
-        Files.delete(historyFile);
+        Files.delete(historyFile); return counts;
     }
 
     private List<String> getUrls() {

@@ -21,8 +21,8 @@ public sealed interface Fault {
     /** The process halts and loses a random suffix of each file's unsynced writes. */
     record PowerLoss() implements Fault {}
 
-    /** A power loss when a matching fault point is reached. */
-    record PowerLossAtStage(String namePattern) implements Fault {}
+    /** A power loss when the named fault point is reached. */
+ record PowerLossAtStage(String name) implements Fault {}
 
     /** A power loss instead of an fsync of a matching file or directory, after {@code skipCount} such calls. */
     record PowerLossAtFsync(String pathPattern, int skipCount) implements Fault {}

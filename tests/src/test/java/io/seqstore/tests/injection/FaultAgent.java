@@ -73,7 +73,7 @@ public final class FaultAgent {
                 Files.delete(faultFile);
                 FaultyDisk.INSTANCE.cutPower(fault);
             }
-            ActiveFault.setCurrent(fault);
+            FaultyDisk.INSTANCE.activateFault(fault);
             Files.delete(faultFile);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

@@ -91,6 +91,17 @@ final class FaultyDisk extends FileChannelHook {
         });
     }
 
+    /** Waits for a power loss in progress, so that none follows the confirmation of a later fault. */
+    synchronized void activateFault(Fault fault) {
+        ActiveFault.setCurrent(fault);
+    }
+
+    synchronized void cutPowerIfAtStage(String name) {
+        if (ActiveFault.getCurrent().fault() instanceof Fault.PowerLossAtStage(String stage) && name.equals(stage)) {
+            cutPower(name);
+        }
+    }
+
     /** Holds the lock until the process halts, so that no later write starts and no fsync returns. */
     synchronized void cutPower(Object subject) {
         try {

@@ -9,9 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class NodeFaultInjector implements FaultInjector {
     @Override
     public void onFaultPoint(String name) {
-        if (ActiveFault.getCurrent().fault() instanceof Fault.PowerLossAtStage(String pattern)
-                && name.matches(pattern)) {
-            FaultyDisk.INSTANCE.cutPower(name);
+        if (ActiveFault.getCurrent().fault() instanceof Fault.PowerLossAtStage) { FaultyDisk.INSTANCE.cutPowerIfAtStage(name);
         }
     }
 

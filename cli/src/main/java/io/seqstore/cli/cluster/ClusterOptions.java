@@ -51,9 +51,9 @@ public record ClusterOptions(
         return new ClusterOptions(nodeCount, nodeCount, basePort, false, null, Map.of(), List.of(), List.of());
     }
 
-    /** Returns the size of the port range: HTTP and transport for each process, and Raft for each controller. */
+    /** Returns the size of the port range: HTTP and transport for each process. */
     public static int getPortCount(int nodeCount, boolean dedicatedControllers) {
-        return 2 * (nodeCount + (dedicatedControllers ? CONTROLLER_COUNT : 0)) + CONTROLLER_COUNT;
+        return 2 * (nodeCount + (dedicatedControllers ? CONTROLLER_COUNT : 0));
     }
 
     /** Returns the same layout with more process options. A null heap or empty CPU lists keep the present value. */

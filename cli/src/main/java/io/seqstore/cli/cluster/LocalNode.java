@@ -10,10 +10,10 @@ import java.util.List;
 public record LocalNode(String name, List<String> roles, String rack, int httpPort, int transportPort, Path directory) {
     public static final String HOST = "127.0.0.1";
 
-    /** Returns data nodes, then dedicated controllers. All HTTP ports precede the transport and Raft ports. */
+    /** Returns data nodes, then dedicated controllers. All HTTP ports precede the transport ports. */
     static List<LocalNode> createLayout(Path clusterDirectory, ClusterOptions options) {
         int processCount = options.nodeCount() + (options.dedicatedControllers() ? CONTROLLER_COUNT : 0);
-        int transportPort = options.basePort() + processCount;
+
         List<LocalNode> nodes = new ArrayList<>();
         for (int index = 0; index < processCount; index++) {
             boolean data = index < options.nodeCount();
@@ -23,9 +23,9 @@ public record LocalNode(String name, List<String> roles, String rack, int httpPo
             List<String> roles =
                     data && controller ? List.of("controller", "data") : List.of(data ? "data" : "controller");
             String rack = "rack-" + (ordinal % options.rackCount() + 1);
+            int httpPort = options.basePort() + index;
             nodes.add(new LocalNode(
-                    name, roles, rack, options.basePort() + index, transportPort, clusterDirectory.resolve(name)));
-            transportPort += controller ? 2 : 1;
+                    name, roles, rack, httpPort, httpPort + processCount, clusterDirectory.resolve(name)));
         }
         return List.copyOf(nodes);
     }

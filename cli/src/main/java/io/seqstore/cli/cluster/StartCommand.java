@@ -37,7 +37,7 @@ final class StartCommand implements Callable<Integer> {
             names = "--base-port",
             paramLabel = "PORT",
             description =
-                    "HTTP port of node-1 (default: 9200). The cluster uses consecutive ports: 2 per process, plus 3.")
+                    "HTTP port of node-1 (default: 9200). The cluster uses 2 ports per process, upward from this one.")
     @Nullable
     Integer basePort;
 

@@ -35,7 +35,10 @@ final class LogClient {
         for (long value = firstValue; value < firstValue + size; value++) {
             body.append(clientIds ? "{\"create\":{\"_id\":\"log-" + value + "\"}}\n" : "{\"index\":{}}\n");
             String source = Documents.formatSource(value, firstValue);
-            body.append('{').repeat(' ', options.paddingBytes).append(source, 1, source.length()).append('\n');
+            body.append('{')
+                    .repeat(' ', options.paddingBytes)
+                    .append(source, 1, source.length())
+                    .append('\n');
         }
         Event.Bulk bulk = sendBulk(client, body.toString(), firstValue, size);
         boolean acknowledged = bulk.acknowledgedVersions().size() == size;

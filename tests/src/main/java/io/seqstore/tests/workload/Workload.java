@@ -78,9 +78,7 @@ public final class Workload implements AutoCloseable {
 
         for (int writer = 0; writer < options.bulkWriterCount; writer++) {
             startClient(
-                    writer,
-                    options.bulkDelayMillis,
-                    client -> logs.writeBulk(client, selectRandom(clients), options));
+                    writer, options.bulkDelayMillis, client -> logs.writeBulk(client, selectRandom(clients), options));
         }
         for (int group = 0; group < options.clientGroupCount; group++) {
             startClient(group, 15, registers::writeRegister);

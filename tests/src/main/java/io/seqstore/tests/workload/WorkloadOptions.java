@@ -34,6 +34,8 @@ public final class WorkloadOptions {
     @Option(names = "--bulk-delay-millis", description = "Delay between the bulks of one writer.")
     public int bulkDelayMillis = 50;
 
-    @Option(names = "--padding-bytes", description = "Whitespace added to each log document, for large requests with a small history.")
+    @Option(
+            names = "--padding-bytes",
+            description = "Whitespace added to each log document, for large requests with a small history.")
     public int paddingBytes;
 }

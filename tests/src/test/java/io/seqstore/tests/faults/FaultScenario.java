@@ -179,7 +179,8 @@ final class FaultScenario implements AutoCloseable {
 
     /** Compacts until the node's copy of the first register shard can no longer replay from {@code seqNo}. */
     void compactHistoryPast(long seqNo, String name) {
-        String path = "/" + REGISTERS + "/_operations?shard=0&size=1&from_seq_no=" + seqNo + "&preference=_only_nodes:" + name;
+        String path = "/" + REGISTERS + "/_operations?shard=0&size=1&from_seq_no=" + seqNo + "&preference=_only_nodes:"
+                + name;
         waitUntil(path + " returns 410", () -> {
             requestCompaction(name);
             return cluster.getClient(name).get(path).status() == 410;
@@ -207,7 +208,9 @@ final class FaultScenario implements AutoCloseable {
     }
 
     void cutPower(String... names) throws IOException {
-        injectFault(new Fault.PowerLoss(), Stream.of(names).filter(cluster::isRunning).toArray(String[]::new));
+        injectFault(
+                new Fault.PowerLoss(),
+                Stream.of(names).filter(cluster::isRunning).toArray(String[]::new));
         for (String name : names) {
             waitForExit(name);
         }
@@ -315,7 +318,8 @@ final class FaultScenario implements AutoCloseable {
     }
 
     /** Ends the workload, checks its history and returns the number of requests by category. */
-    Map<String, Long> checkPromises() throws Exception { return checkHistory(false);
+    Map<String, Long> checkPromises() throws Exception {
+        return checkHistory(false);
     }
 
     void checkPromisesAllowingFileCopy() throws Exception {
@@ -329,12 +333,14 @@ final class FaultScenario implements AutoCloseable {
         assertThat(cluster.getNodes()).as("nodes that exited").allMatch(node -> cluster.isRunning(node.name()));
         History history = FinalReader.appendFinalReads(History.read(historyFile), getUrls());
         Violations violations = HistoryChecker.checkHistory(history, fileCopyAllowed);
-        Map<String, Long> counts = HistoryChecker.countEvents(history); String report = counts + "\n" + violations;
+        Map<String, Long> counts = HistoryChecker.countEvents(history);
+        String report = counts + "\n" + violations;
         Files.writeString(historyFile.resolveSibling("report.txt"), report + "\n");
         assertThat(violations.getViolatedRules())
                 .withFailMessage("%s: %s", historyFile, report)
                 .isEmpty();
-        Files.delete(historyFile); return counts;
+        Files.delete(historyFile);
+        return counts;
     }
 
     private List<String> getUrls() {

@@ -22,7 +22,7 @@ public sealed interface Fault {
     record PowerLoss() implements Fault {}
 
     /** A power loss when the named fault point is reached. */
- record PowerLossAtStage(String name) implements Fault {}
+    record PowerLossAtStage(String name) implements Fault {}
 
     /** A power loss instead of an fsync of a matching file or directory, after {@code skipCount} such calls. */
     record PowerLossAtFsync(String pathPattern, int skipCount) implements Fault {}

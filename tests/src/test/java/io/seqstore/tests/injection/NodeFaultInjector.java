@@ -9,7 +9,8 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class NodeFaultInjector implements FaultInjector {
     @Override
     public void onFaultPoint(String name) {
-        if (ActiveFault.getCurrent().fault() instanceof Fault.PowerLossAtStage) { FaultyDisk.INSTANCE.cutPowerIfAtStage(name);
+        if (ActiveFault.getCurrent().fault() instanceof Fault.PowerLossAtStage) {
+            FaultyDisk.INSTANCE.cutPowerIfAtStage(name);
         }
     }
 

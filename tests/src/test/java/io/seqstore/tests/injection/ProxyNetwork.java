@@ -44,9 +44,6 @@ public final class ProxyNetwork implements Closeable {
                 hosts.add(address + " " + destination.name() + HOST_SUFFIX);
                 Direction direction = new Direction(source.name(), destination.name());
                 startListener(direction, address, destination.transportPort());
-                if (destination.isController()) {
-                    startListener(direction, address, destination.transportPort() + 1);
-                }
             }
             Files.write(directory.resolve(source.name() + ".hosts"), hosts);
         }

@@ -49,9 +49,13 @@ public final class SearchTask implements AutoCloseable {
             throw new StoreException(400, "task_cancelled_exception", "the search was cancelled");
         }
         if (System.nanoTime() - deadlineNanos > 0) {
-            throw new StoreException(
-                    504, TIMEOUT_ERROR_TYPE, "the search exceeded its timeout of [" + timeout.toMillis() + "ms]");
+            throw createTimeoutError(timeout);
         }
+    }
+
+    public static StoreException createTimeoutError(Duration timeout) {
+        return new StoreException(
+                504, TIMEOUT_ERROR_TYPE, "the search exceeded its timeout of [" + timeout.toMillis() + "ms]");
     }
 
     /** Call before allocating. Throws status 429 if the node's budget has no room. */

@@ -1,0 +1,55 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
+import java.util.List;
+
+/** One partial result for each of a group of {@link Aggregations}. Not thread-safe. */
+public final class AggregationResults {
+    private final Aggregations aggregations;
+    private final AggregationResult[] results;
+
+    AggregationResults(Aggregations aggregations, AggregationResult[] results) {
+        this.aggregations = aggregations;
+        this.results = results;
+    }
+
+    public void writeTo(WireWriter writer) {
+        for (AggregationResult result : results) {
+            result.writeTo(writer);
+        }
+    }
+
+    public void mergeFrom(WireReader reader, SearchTask task) {
+        for (AggregationResult result : results) {
+            result.mergeFrom(reader, task);
+        }
+    }
+
+    /** Writes one JSON field per aggregation. */
+    public void renderFields(RenderContext context) throws IOException {
+        for (int index = 0; index < results.length; index++) {
+            Aggregations.Entry entry = aggregations.entries.get(index);
+            context.generator.writeObjectFieldStart(
+                    context.typedKeys ? results[index].getTypeName() + "#" + entry.name() : entry.name());
+            if (entry.meta() != null) {
+                context.generator.writeObjectField("meta", entry.meta());
+            }
+            results[index].renderFields(context);
+            context.generator.writeEndObject();
+        }
+    }
+
+    double getOrderValue(List<String> path) {
+        for (int index = 0; index < results.length; index++) {
+            if (aggregations.entries.get(index).name().equals(path.getFirst())) {
+                return results[index].getOrderValue(path.subList(1, path.size()));
+            }
+        }
+        throw StoreException.ofIllegalArgument(
+                "[order] refers to the unknown sub-aggregation [" + path.getFirst() + "]");
+    }
+}

@@ -1,0 +1,15 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.search.query.DocumentBatch;
+import java.io.IOException;
+import org.apache.lucene.index.LeafReaderContext;
+
+/** Computes one aggregation on one shard, for all buckets of its parent at once. Not thread-safe. */
+interface Aggregator {
+    void startSegment(LeafReaderContext segment) throws IOException;
+
+    void collectBatch(DocumentBatch batch) throws IOException;
+
+    /** Call at most once per {@code parentBucket}, after the last batch. The bucket may have received no document. */
+    AggregationResult buildResult(int parentBucket) throws IOException;
+}

@@ -1,0 +1,129 @@
+package io.seqstore.search.aggregation;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
+import io.seqstore.search.query.DocumentBatch;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts documents per (parent bucket, key) and passes them on to sub-aggregators. A subclass numbers its keys densely
+ * from 0; at the top level that number is the bucket, so no hash lookup is needed.
+ */
+abstract class BucketAggregator implements Aggregator {
+    /** A bucket that never receives a document. */
+    private static final int EMPTY_BUCKET = Integer.MAX_VALUE;
+
+    private static final int NESTED_BUCKET_BYTES = 48;
+
+    final AggregationContext context;
+    final boolean topLevel;
+    private final long resultBucketBytes;
+    private final AggregatorGroup children;
+    private final @Nullable DocumentBatch childBatch;
+    private long[] documentCounts = new long[0];
+    private final LongIntHashMap nestedBuckets = new LongIntHashMap();
+    private final BucketStates<IntArrayList> keysByParent;
+
+    BucketAggregator(Aggregations children, AggregationContext context, boolean topLevel) throws IOException {
+        this.context = context;
+        this.topLevel = topLevel;
+        this.resultBucketBytes = children.estimateBucketBytes();
+        this.children = new AggregatorGroup(children, context, false);
+        this.childBatch = children.isEmpty() ? null : new DocumentBatch();
+        this.keysByParent = new BucketStates<>(context, 64, IntArrayList::new);
+    }
+
+    abstract void openSegment(LeafReaderContext segment) throws IOException;
+
+    /** Calls {@link #addDocument} once for each key of each document, in document order. */
+    abstract void assignKeys(DocumentBatch batch) throws IOException;
+
+    @Override
+    public final void startSegment(LeafReaderContext segment) throws IOException {
+        openSegment(segment);
+        children.startSegment(segment);
+    }
+
+    @Override
+    public final void collectBatch(DocumentBatch batch) throws IOException {
+        assignKeys(batch);
+        if (childBatch != null && childBatch.count > 0) {
+            flushChildBatch(childBatch);
+        }
+    }
+
+    /** Returns whether only counts are needed, so that {@link #addCount} can replace {@link #addDocument}. */
+    final boolean isCountOnly() {
+        return topLevel && childBatch == null;
+    }
+
+    final void addCount(int bucket, long documentCount) {
+        if (bucket >= documentCounts.length) {
+            documentCounts =
+                    Arrays.copyOf(documentCounts, context.reserveGrowth(documentCounts.length, bucket + 1, Long.BYTES));
+        }
+        documentCounts[bucket] += documentCount;
+    }
+
+    final void addDocument(DocumentBatch batch, int position, int key) throws IOException {
+        int bucket = topLevel ? key : getOrCreateNestedBucket(batch.buckets[position], key);
+        addCount(bucket, 1);
+        DocumentBatch output = childBatch;
+        if (output != null) {
+            int document = batch.documents[position];
+            output.hasDuplicates |= output.count > 0 && output.documents[output.count - 1] == document;
+            output.documents[output.count] = document;
+            output.buckets[output.count++] = bucket;
+            if (output.count == DocumentBatch.CAPACITY) {
+                flushChildBatch(output);
+            }
+        }
+    }
+
+    private void flushChildBatch(DocumentBatch batch) throws IOException {
+        context.getShard().getTask().checkActive();
+        children.collectBatch(batch);
+        batch.count = 0;
+        batch.hasDuplicates = false;
+    }
+
+    private int getOrCreateNestedBucket(int parentBucket, int key) {
+        long pair = (long) parentBucket << 32 | key;
+        int slot = nestedBuckets.indexOf(pair);
+        if (slot >= 0) {
+            return nestedBuckets.indexGet(slot);
+        }
+        context.reserveBytes(NESTED_BUCKET_BYTES);
+        int bucket = nestedBuckets.size();
+        nestedBuckets.indexInsert(slot, pair, bucket);
+        keysByParent.getOrCreate(parentBucket).add(key);
+        return bucket;
+    }
+
+    private int findBucket(int parentBucket, int key) {
+        return topLevel ? key : nestedBuckets.getOrDefault((long) parentBucket << 32 | key, EMPTY_BUCKET);
+    }
+
+    /** Returns the keys that have documents in {@code parentBucket}. */
+    final int[] getKeys(int parentBucket) {
+        return topLevel
+                ? IntStream.range(0, documentCounts.length)
+                        .filter(key -> documentCounts[key] > 0)
+                        .toArray()
+                : keysByParent.getOrEmpty(parentBucket).toArray();
+    }
+
+    final long getDocumentCount(int parentBucket, int key) {
+        int bucket = findBucket(parentBucket, key);
+        return bucket < documentCounts.length ? documentCounts[bucket] : 0;
+    }
+
+    final Bucket buildBucket(int parentBucket, int key) throws IOException {
+        context.reserveBytes(resultBucketBytes);
+        return new Bucket(getDocumentCount(parentBucket, key), children.buildResults(findBucket(parentBucket, key)));
+    }
+}

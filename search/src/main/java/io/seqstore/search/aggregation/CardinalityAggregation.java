@@ -1,0 +1,148 @@
+package io.seqstore.search.aggregation;
+
+import com.carrotsearch.hppc.LongHashSet;
+import com.dynatrace.hash4j.distinctcount.UltraLogLog;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code cardinality} aggregation: a set of 64-bit hashes up to {@code precision_threshold}, then a sketch. */
+final class CardinalityAggregation implements Aggregation {
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+    /** 16 KiB and a standard error of 0.6%. */
+    private static final int SKETCH_PRECISION = 14;
+
+    private static final int MAX_THRESHOLD = 40_000;
+
+    private final FieldOptions options;
+    private final int threshold;
+
+    CardinalityAggregation(JsonFields fields) {
+        options = FieldOptions.parse("cardinality", fields);
+        threshold = Math.min(MAX_THRESHOLD, fields.getInt("precision_threshold", 3000, 0));
+        fields.ignoreKeys("execution_hint");
+    }
+
+    @Override
+    public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
+        ValueSource source = options.resolveValues(context);
+        ValueType type = source.getType();
+        return new MetricAggregator<Result>(context, topLevel, source, Result::new) {
+            // 0 stands for a hash that is not computed yet.
+            private long[] hashesByOrdinal = new long[0];
+
+            @Override
+            public void startSegment(LeafReaderContext segment) throws IOException {
+                super.startSegment(segment);
+                context.reserveBytes((long) Long.BYTES * (column.getOrdinalCount() - hashesByOrdinal.length));
+                hashesByOrdinal = new long[column.getOrdinalCount()];
+            }
+
+            @Override
+            void addValues(Result result, int start, int end) throws IOException {
+                long previousBytes = result.getHeapBytes();
+                for (int index = start; index < end; index++) {
+                    long value = column.values[index];
+                    result.addHash(type.isBinary() ? hashOrdinal((int) value) : hashNumber(type, value));
+                }
+                context.reserveBytes(result.getHeapBytes() - previousBytes);
+            }
+
+            private long hashOrdinal(int ordinal) throws IOException {
+                if (hashesByOrdinal[ordinal] == 0) {
+                    BytesRef bytes = column.lookUpOrdinal(ordinal);
+                    hashesByOrdinal[ordinal] = HASHER.hashBytesToLong(bytes.bytes, bytes.offset, bytes.length);
+                }
+                return hashesByOrdinal[ordinal];
+            }
+        };
+    }
+
+    /** 1 and 1.0 hash alike, because a field can be an integer in one shard and floating-point in another. */
+    private static long hashNumber(ValueType type, long encodedValue) {
+        double value = type.toDouble(encodedValue);
+        boolean isWhole = type.isFloatingPoint() && value == Math.rint(value) && Math.abs(value) < 0x1p63;
+        return HASHER.hashLongToLong(isWhole ? (long) value : encodedValue);
+    }
+
+    @Override
+    public AggregationResult createResult() {
+        return new Result();
+    }
+
+    private final class Result implements AggregationResult {
+        private final LongHashSet hashes = new LongHashSet();
+        private @Nullable UltraLogLog sketch;
+
+        void addHash(long hash) {
+            if (sketch != null) {
+                sketch.add(hash);
+            } else if (hashes.add(hash) && hashes.size() > threshold) {
+                mergeSketch(UltraLogLog.create(SKETCH_PRECISION));
+            }
+        }
+
+        private void mergeSketch(UltraLogLog other) {
+            for (long hash : hashes.toArray()) {
+                other.add(hash);
+            }
+            hashes.release();
+            sketch = sketch == null ? other : sketch.add(other);
+        }
+
+        long getHeapBytes() {
+            return sketch == null ? 24L * hashes.size() : 2L << SKETCH_PRECISION;
+        }
+
+        private long getCardinality() {
+            return sketch == null ? hashes.size() : Math.round(sketch.getDistinctCountEstimate());
+        }
+
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByteArray(sketch == null ? new byte[0] : sketch.getState())
+                    .writeVarInt(hashes.size());
+            for (long hash : hashes.toArray()) {
+                writer.writeLong(hash);
+            }
+        }
+
+        @Override
+        public void mergeFrom(WireReader reader, SearchTask task) {
+            long previousBytes = getHeapBytes();
+            byte[] sketchState = reader.readByteArray();
+            if (sketchState.length > 0) {
+                mergeSketch(UltraLogLog.wrap(sketchState));
+            }
+            for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+                addHash(reader.readLong());
+            }
+            task.reserveBytes(Math.max(0, getHeapBytes() - previousBytes));
+        }
+
+        @Override
+        public String getTypeName() {
+            return "cardinality";
+        }
+
+        @Override
+        public double getOrderValue(List<String> path) {
+            return (double) getCardinality();
+        }
+
+        @Override
+        public void renderFields(RenderContext context) throws IOException {
+            context.generator.writeNumberField("value", getCardinality());
+        }
+    }
+}

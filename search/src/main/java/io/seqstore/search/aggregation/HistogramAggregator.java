@@ -1,0 +1,96 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.index.LeafReaderContext;
+
+/** Collects a histogram. Log timestamps are nearly sorted, so it remembers the value ranges of the last two buckets. */
+final class HistogramAggregator extends BucketAggregator {
+    private static final int NO_KEY = -1;
+
+    /** The column values from {@code first} to {@code last} belong to {@code key}. */
+    private record Run(long first, long last, int key) {
+        boolean contains(long value) {
+            return value >= first && value <= last;
+        }
+    }
+
+    private final HistogramAggregation aggregation;
+    private final ValueSource source;
+    private final Column column;
+    private final KeyDictionary dictionary;
+    private final double hardMinimum;
+    private final double hardMaximum;
+    private Run currentRun = new Run(0, -1, NO_KEY);
+    private Run previousRun = currentRun;
+
+    HistogramAggregator(HistogramAggregation aggregation, AggregationContext context, boolean topLevel)
+            throws IOException {
+        super(aggregation.children, context, topLevel);
+        this.aggregation = aggregation;
+        this.source = aggregation.options.resolveNumbers(context, aggregation.scale.getKeyType());
+        this.column = new Column(source);
+        this.dictionary = new KeyDictionary(context, aggregation.scale.getKeyType());
+        ValueFormat format = aggregation.options.createFormat(source.getFormat());
+        this.hardMinimum = format.parseBound(aggregation.hardBounds.minimum(), aggregation.nowMillis, Double.NaN);
+        this.hardMaximum = format.parseBound(aggregation.hardBounds.maximum(), aggregation.nowMillis, Double.NaN);
+    }
+
+    @Override
+    void openSegment(LeafReaderContext segment) throws IOException {
+        column.openSegment(segment);
+    }
+
+    @Override
+    void assignKeys(DocumentBatch batch) throws IOException {
+        int valueCount = column.readValues(batch);
+        int lastKey = NO_KEY;
+        int lastPosition = -1;
+        for (int index = 0; index < valueCount; index++) {
+            int key = findRun(column.values[index]).key;
+            int position = column.positions[index];
+            // A document's values are sorted, so those of one bucket are adjacent.
+            if (key != NO_KEY && (position != lastPosition || key != lastKey)) {
+                addDocument(batch, position, key);
+            }
+            lastKey = key;
+            lastPosition = position;
+        }
+    }
+
+    private Run findRun(long value) {
+        if (!currentRun.contains(value)) {
+            Run run = previousRun.contains(value) ? previousRun : computeRun(value);
+            previousRun = currentRun;
+            currentRun = run;
+        }
+        return currentRun;
+    }
+
+    private Run computeRun(long value) {
+        HistogramScale scale = aggregation.scale;
+        ValueType type = source.getType();
+        long keyValue = scale.getKey(type, value);
+        int key = scale.isWithinBounds(keyValue, hardMinimum, hardMaximum) ? dictionary.addNumber(keyValue) : NO_KEY;
+        RenderContext.checkBucketCount(dictionary.getSize());
+        long last = scale.getRunEnd(type, value);
+        long bucketStart = type == ValueType.DATE_NANOS ? TimeUnit.MILLISECONDS.toNanos(keyValue) : keyValue;
+        // A time zone transition can divide a bucket into several runs.
+        boolean isFirstRun = last > value && scale.getRunEnd(type, bucketStart) == last;
+        return new Run(isFirstRun ? bucketStart : value, last, key);
+    }
+
+    @Override
+    public AggregationResult buildResult(int parentBucket) throws IOException {
+        HistogramAggregation.Result result = aggregation.new Result(source.getResultFormat());
+        for (int key : getKeys(parentBucket)) {
+            result.buckets.put(dictionary.getValue(key), buildBucket(parentBucket, key));
+        }
+        return result;
+    }
+}

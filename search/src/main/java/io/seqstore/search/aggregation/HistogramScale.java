@@ -1,0 +1,114 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.ValueType;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.util.NumericUtils;
+
+/** Maps values to the keys of a histogram. Keys are encoded as column values of {@link #getKeyType}, so they sort as longs. */
+interface HistogramScale {
+    ValueType getKeyType();
+
+    /** Returns the key of the bucket that contains the column value. It never decreases as the value increases. */
+    long getKey(ValueType type, long encodedValue);
+
+    /** Returns a column value such that all from {@code encodedValue} up to and including it have the same key. */
+    long getRunEnd(ValueType type, long encodedValue);
+
+    long getNextKey(long key);
+
+    /** Returns the key for one end of {@code extended_bounds}. */
+    long getExtendedKey(double bound);
+
+    /** Returns whether {@code hard_bounds} admit the key. An absent bound is NaN. */
+    boolean isWithinBounds(long key, double minimum, double maximum);
+
+    static HistogramScale parseNumeric(JsonFields fields) {
+        double interval = fields.getDouble("interval", 0);
+        double offset = fields.getDouble("offset", 0);
+        if (!Double.isFinite(interval + offset) || interval <= 0) {
+            throw StoreException.ofIllegalArgument(
+                    "[histogram] requires a positive [interval] and a finite [offset], but they are [" + interval
+                            + "] and [" + offset + "]");
+        }
+        return new NumericScale(interval, offset);
+    }
+
+    static HistogramScale parseDate(JsonFields fields) {
+        return new DateScale(DateRounding.parse(fields));
+    }
+
+    record NumericScale(double interval, double offset) implements HistogramScale {
+        @Override
+        public ValueType getKeyType() {
+            return ValueType.DOUBLE;
+        }
+
+        @Override
+        public long getKey(ValueType type, long encodedValue) {
+            return getExtendedKey(type.toDouble(encodedValue));
+        }
+
+        @Override
+        public long getRunEnd(ValueType type, long encodedValue) {
+            return encodedValue;
+        }
+
+        @Override
+        public long getNextKey(long key) {
+            return Math.max(key + 1, getExtendedKey(NumericUtils.sortableLongToDouble(key) + interval * 1.5));
+        }
+
+        @Override
+        public long getExtendedKey(double bound) {
+            return NumericUtils.doubleToSortableLong(Math.floor((bound - offset) / interval) * interval + offset);
+        }
+
+        @Override
+        public boolean isWithinBounds(long key, double minimum, double maximum) {
+            double start = NumericUtils.sortableLongToDouble(key) - offset;
+            return !(start < minimum || start > maximum);
+        }
+    }
+
+    record DateScale(DateRounding rounding) implements HistogramScale {
+        @Override
+        public ValueType getKeyType() {
+            return ValueType.DATE;
+        }
+
+        @Override
+        public long getKey(ValueType type, long encodedValue) {
+            return rounding.getBucketStart((long) type.toDouble(encodedValue));
+        }
+
+        @Override
+        public long getRunEnd(ValueType type, long encodedValue) {
+            if (type.isFloatingPoint()) {
+                return encodedValue;
+            }
+            long boundary = rounding.getNextBoundary((long) type.toDouble(encodedValue));
+            return Math.max(
+                    encodedValue,
+                    (type == ValueType.DATE_NANOS ? TimeUnit.MILLISECONDS.toNanos(boundary) : boundary) - 1);
+        }
+
+        @Override
+        public long getNextKey(long key) {
+            return rounding.getNextBucketStart(key);
+        }
+
+        /** As in Elasticsearch, a bound is rounded before the offset is added. */
+        @Override
+        public long getExtendedKey(double bound) {
+            return rounding.getBucketStart((long) bound + rounding.getOffsetMillis());
+        }
+
+        @Override
+        public boolean isWithinBounds(long key, double minimum, double maximum) {
+            return (Double.isNaN(minimum) || key >= getExtendedKey(minimum) - rounding.getOffsetMillis())
+                    && (Double.isNaN(maximum) || key < getExtendedKey(maximum) - rounding.getOffsetMillis());
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.seqstore.search.aggregation;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueType;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
+
+/** Numbers the distinct bucket keys of one shard densely from 0. */
+final class KeyDictionary {
+    private static final int KEY_BYTES = 32;
+
+    private final AggregationContext context;
+    private final ValueType type;
+    private final LongIntHashMap keysByNumber = new LongIntHashMap();
+    private final LongArrayList numbers = new LongArrayList();
+    private final BytesRefHash strings = new BytesRefHash();
+
+    KeyDictionary(AggregationContext context, ValueType type) {
+        this.context = context;
+        this.type = type;
+    }
+
+    int getSize() {
+        return type.isBinary() ? strings.size() : numbers.size();
+    }
+
+    int addNumber(long number) {
+        int slot = keysByNumber.indexOf(number);
+        if (slot >= 0) {
+            return keysByNumber.indexGet(slot);
+        }
+        context.reserveBytes(KEY_BYTES);
+        keysByNumber.indexInsert(slot, number, numbers.size());
+        numbers.add(number);
+        return numbers.size() - 1;
+    }
+
+    int addBytes(BytesRef bytes) {
+        int key = strings.add(bytes);
+        if (key < 0) {
+            return -key - 1;
+        }
+        context.reserveBytes(KEY_BYTES + (long) bytes.length);
+        return key;
+    }
+
+    TypedValue getValue(int key) {
+        return type.isBinary()
+                ? TypedValue.ofBytes(type, strings.get(key, new BytesRef()))
+                : TypedValue.ofNumber(type, numbers.get(key));
+    }
+}

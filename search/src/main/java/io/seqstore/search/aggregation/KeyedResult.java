@@ -1,0 +1,41 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TypedValue;
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A result whose buckets are identified by values. */
+abstract class KeyedResult extends FormattedResult {
+    final NavigableMap<TypedValue, Bucket> buckets = new TreeMap<>();
+    private final Aggregations children;
+
+    KeyedResult(FieldOptions options, @Nullable FieldFormat fieldFormat, Aggregations children) {
+        super(options, fieldFormat);
+        this.children = children;
+    }
+
+    static void writeBuckets(Collection<Map.Entry<TypedValue, Bucket>> entries, WireWriter writer) {
+        writer.writeVarInt(entries.size());
+        for (Map.Entry<TypedValue, Bucket> entry : entries) {
+            entry.getKey().writeTo(writer);
+            entry.getValue().writeTo(writer);
+        }
+    }
+
+    final void mergeBuckets(WireReader reader, SearchTask task) {
+        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+            buckets.computeIfAbsent(TypedValue.readFrom(reader), key -> {
+                        task.reserveBytes(children.estimateBucketBytes() + key.bytes().length);
+                        return Bucket.createEmpty(children);
+                    })
+                    .mergeFrom(reader, task);
+        }
+    }
+}

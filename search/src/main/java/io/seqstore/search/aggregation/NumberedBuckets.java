@@ -1,0 +1,47 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The non-empty buckets of an aggregation whose request lists its buckets, by their index in that list. */
+final class NumberedBuckets {
+    private final Aggregations children;
+    private final Map<Integer, Bucket> buckets = new HashMap<>();
+
+    NumberedBuckets(Aggregations children) {
+        this.children = children;
+    }
+
+    static NumberedBuckets build(Aggregations children, BucketAggregator aggregator, int parentBucket)
+            throws IOException {
+        NumberedBuckets result = new NumberedBuckets(children);
+        for (int key : aggregator.getKeys(parentBucket)) {
+            result.buckets.put(key, aggregator.buildBucket(parentBucket, key));
+        }
+        return result;
+    }
+
+    Bucket getBucket(int index) {
+        Bucket bucket = buckets.get(index);
+        return bucket == null ? Bucket.createEmpty(children) : bucket;
+    }
+
+    void writeTo(WireWriter writer) {
+        writer.writeVarInt(buckets.size());
+        buckets.forEach((index, bucket) -> bucket.writeTo(writer.writeVarInt(index)));
+    }
+
+    void mergeFrom(WireReader reader, SearchTask task) {
+        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+            buckets.computeIfAbsent(reader.readVarInt(), _ -> {
+                        task.reserveBytes(children.estimateBucketBytes());
+                        return Bucket.createEmpty(children);
+                    })
+                    .mergeFrom(reader, task);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.seqstore.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code range} and {@code date_range} aggregations. A range includes {@code from} and excludes {@code to}. */
+final class RangeAggregation implements Aggregation {
+    private record Definition(
+            @Nullable String key,
+            @Nullable JsonNode from,
+            @Nullable JsonNode to) {}
+
+    private record Range(int index, double from, double to) {}
+
+    private final FieldOptions options;
+    private final Aggregations children;
+    private final long nowMillis;
+    private final ValueType unmappedType;
+    private final boolean keyed;
+    private final List<Definition> definitions = new ArrayList<>();
+
+    RangeAggregation(String type, JsonFields fields, Aggregations children, long nowMillis) {
+        this.options = FieldOptions.parse(type, fields);
+        this.children = children;
+        this.nowMillis = nowMillis;
+        this.unmappedType = type.equals("range") ? ValueType.DOUBLE : ValueType.DATE;
+        this.keyed = fields.getBoolean("keyed", false);
+        for (JsonNode element : JsonFields.toElements(fields.getNode("ranges"))) {
+            JsonFields range = new JsonFields("ranges", element);
+            definitions.add(new Definition(range.getString("key"), range.getScalar("from"), range.getScalar("to")));
+            range.rejectUnreadKeys();
+        }
+        if (definitions.isEmpty()) {
+            throw StoreException.ofIllegalArgument("[" + type + "] requires at least one element in [ranges]");
+        }
+        RenderContext.checkBucketCount(definitions.size());
+    }
+
+    private List<Range> resolveRanges(ValueFormat format) {
+        return IntStream.range(0, definitions.size())
+                .mapToObj(index -> new Range(
+                        index,
+                        format.parseBound(definitions.get(index).from, nowMillis, Double.NEGATIVE_INFINITY),
+                        format.parseBound(definitions.get(index).to, nowMillis, Double.POSITIVE_INFINITY)))
+                .sorted(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to))
+                .toList();
+    }
+
+    @Override
+    public Aggregator createAggregator(AggregationContext context, boolean topLevel) throws IOException {
+        ValueSource source = options.resolveNumbers(context, unmappedType);
+        ValueType type = source.getType();
+        Column column = new Column(source);
+        Range[] ranges = resolveRanges(options.createFormat(source.getFormat())).stream()
+                .map(range ->
+                        type == ValueType.FLOAT ? new Range(range.index, (float) range.from, (float) range.to) : range)
+                .toArray(Range[]::new);
+        return new BucketAggregator(children, context, topLevel) {
+            private final int[] lastPositions = new int[ranges.length];
+
+            @Override
+            void openSegment(LeafReaderContext segment) throws IOException {
+                column.openSegment(segment);
+            }
+
+            @Override
+            void assignKeys(DocumentBatch batch) throws IOException {
+                Arrays.fill(lastPositions, -1);
+                int valueCount = column.readValues(batch);
+                for (int index = 0; index < valueCount; index++) {
+                    double value = type.toDouble(column.values[index]);
+                    int position = column.positions[index];
+                    for (Range range : ranges) {
+                        if (value >= range.from && value < range.to && lastPositions[range.index] != position) {
+                            lastPositions[range.index] = position;
+                            addDocument(batch, position, range.index);
+                        }
+                    }
+                }
+            }
+
+            @Override
+            public AggregationResult buildResult(int parentBucket) throws IOException {
+                return new Result(source.getResultFormat(), NumberedBuckets.build(children, this, parentBucket));
+            }
+        };
+    }
+
+    @Override
+    public AggregationResult createResult() {
+        return new Result(null, new NumberedBuckets(children));
+    }
+
+    private final class Result extends FormattedResult {
+        private final NumberedBuckets buckets;
+
+        Result(@Nullable FieldFormat fieldFormat, NumberedBuckets buckets) {
+            super(RangeAggregation.this.options, fieldFormat);
+            this.buckets = buckets;
+        }
+
+        @Override
+        void writeState(WireWriter writer) {
+            buckets.writeTo(writer);
+        }
+
+        @Override
+        void mergeState(WireReader reader, SearchTask task) {
+            buckets.mergeFrom(reader, task);
+        }
+
+        @Override
+        public String getTypeName() {
+            return options.aggregationType();
+        }
+
+        @Override
+        public void renderFields(RenderContext context) throws IOException {
+            ValueFormat format = getFormat(unmappedType);
+            context.startBuckets(keyed);
+            for (Range range : resolveRanges(format)) {
+                String key = Objects.requireNonNullElse(
+                        definitions.get(range.index).key,
+                        formatBound(range.from, format) + "-" + formatBound(range.to, format));
+                context.startBucket(key);
+                if (!keyed) {
+                    context.generator.writeStringField("key", key);
+                }
+                if (Double.isFinite(range.from)) {
+                    context.writeMetric("from", range.from, format);
+                }
+                if (Double.isFinite(range.to)) {
+                    context.writeMetric("to", range.to, format);
+                }
+                context.endBucket(buckets.getBucket(range.index));
+            }
+            context.endBuckets();
+        }
+
+        private static String formatBound(double bound, ValueFormat format) {
+            return Double.isFinite(bound) ? format.formatDouble(bound) : "*";
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.seqstore.search.aggregation;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.query.ValueFormat;
+import java.io.IOException;
+
+/** The destination of one response's aggregations. It enforces the bucket limit. */
+public final class RenderContext {
+    public static final int MAX_BUCKET_COUNT = 65_536;
+
+    final JsonGenerator generator;
+    final boolean typedKeys;
+    private int bucketCount;
+
+    public RenderContext(JsonGenerator generator, boolean typedKeys) {
+        this.generator = generator;
+        this.typedKeys = typedKeys;
+    }
+
+    static void checkBucketCount(long count) {
+        if (count > MAX_BUCKET_COUNT) {
+            throw new StoreException(
+                    400,
+                    "too_many_buckets_exception",
+                    "the aggregations would return more than the limit of [" + MAX_BUCKET_COUNT + "] buckets");
+        }
+    }
+
+    void startBuckets(boolean keyed) throws IOException {
+        if (keyed) {
+            generator.writeObjectFieldStart("buckets");
+        } else {
+            generator.writeArrayFieldStart("buckets");
+        }
+    }
+
+    /** @param key used only if the buckets are keyed */
+    void startBucket(String key) throws IOException {
+        checkBucketCount(++bucketCount);
+        if (generator.getOutputContext().inObject()) {
+            generator.writeFieldName(key);
+        }
+        generator.writeStartObject();
+    }
+
+    void endBucket(Bucket bucket) throws IOException {
+        bucket.renderFields(this);
+        generator.writeEndObject();
+    }
+
+    void endBuckets() throws IOException {
+        if (generator.getOutputContext().inObject()) {
+            generator.writeEndObject();
+        } else {
+            generator.writeEndArray();
+        }
+    }
+
+    /** Writes NaN as null, and adds {@code <name>_as_string} if the format has a text form. */
+    void writeMetric(String name, double value, ValueFormat format) throws IOException {
+        if (Double.isNaN(value)) {
+            generator.writeNullField(name);
+            return;
+        }
+        generator.writeNumberField(name, value);
+        if (format.hasTextForm()) {
+            generator.writeStringField(name + "_as_string", format.formatDouble(value));
+        }
+    }
+}

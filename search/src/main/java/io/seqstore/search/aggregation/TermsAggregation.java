@@ -1,0 +1,153 @@
+package io.seqstore.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TermPatterns;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.RegExp;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code terms} aggregation. Each shard, and then each node, passes on its first {@code shard_size} buckets. */
+final class TermsAggregation implements Aggregation {
+    final FieldOptions options;
+    final Aggregations children;
+    final BucketOrder order;
+    final int shardSize;
+    final int minDocumentCount;
+    final @Nullable Predicate<String> include;
+    final @Nullable Predicate<String> exclude;
+    private final int size;
+
+    TermsAggregation(JsonFields fields, Aggregations children) {
+        this.options = FieldOptions.parse("terms", fields);
+        this.children = children;
+        this.order = new BucketOrder(fields.getNode("order"), children);
+        this.size = fields.getInt("size", 10, 1);
+        // The lower bound makes counts exact for fields with few values, at little cost.
+        int defaultShardSize = Math.max(children.isEmpty() ? 256 : 64, (int) (size * 1.5 + 10));
+        this.shardSize = Math.max(size, fields.getInt("shard_size", defaultShardSize, 1));
+        this.minDocumentCount = fields.getInt("min_doc_count", 1, 0);
+        this.include = parseKeyFilter(fields, "include");
+        this.exclude = parseKeyFilter(fields, "exclude");
+        fields.getChoice("show_term_doc_count_error", "false");
+        fields.ignoreKeys("collect_mode", "execution_hint", "shard_min_doc_count");
+    }
+
+    private static @Nullable Predicate<String> parseKeyFilter(JsonFields fields, String key) {
+        JsonNode definition = fields.getNode(key);
+        if (definition == null) {
+            return null;
+        }
+        if (definition.isArray()) {
+            return Set.copyOf(fields.getStrings(key))::contains;
+        }
+        return new CharacterRunAutomaton(TermPatterns.compileRegexp(fields.requireString(key), RegExp.ALL, false))::run;
+    }
+
+    @Override
+    public Aggregator createAggregator(AggregationContext context, boolean topLevel) throws IOException {
+        return new TermsAggregator(this, context, topLevel);
+    }
+
+    @Override
+    public AggregationResult createResult() {
+        return new Result(null);
+    }
+
+    final class Result extends KeyedResult {
+        private long otherDocumentCount;
+        /** The most by which a bucket's count can be too low, or -1 if that is unknown. */
+        private long countError;
+
+        Result(@Nullable FieldFormat fieldFormat) {
+            super(TermsAggregation.this.options, fieldFormat, children);
+        }
+
+        /** Records that buckets with {@code documentCount} documents in total, all ordered after {@code lastKept}, were dropped. */
+        void recordDroppedBuckets(long documentCount, Bucket lastKept) {
+            otherDocumentCount += documentCount;
+            if (documentCount > 0 && !order.isByKey()) {
+                addCountError(order.isByDescendingCount() ? lastKept.documentCount : -1);
+            }
+        }
+
+        private void addCountError(long error) {
+            countError = error < 0 || countError < 0 ? -1 : countError + error;
+        }
+
+        private List<Map.Entry<TypedValue, Bucket>> selectBuckets(int limit, int minimumCount) {
+            return buckets.entrySet().stream()
+                    .filter(entry -> entry.getValue().documentCount >= minimumCount)
+                    .sorted(order)
+                    .limit(limit)
+                    .toList();
+        }
+
+        private long countDocumentsOutside(List<Map.Entry<TypedValue, Bucket>> selected) {
+            return buckets.values().stream()
+                            .mapToLong(bucket -> bucket.documentCount)
+                            .sum()
+                    - selected.stream()
+                            .mapToLong(entry -> entry.getValue().documentCount)
+                            .sum();
+        }
+
+        @Override
+        void writeState(WireWriter writer) {
+            if (buckets.size() <= shardSize) {
+                writeBuckets(buckets.entrySet(), writer);
+            } else {
+                List<Map.Entry<TypedValue, Bucket>> selected = selectBuckets(shardSize, 0);
+                recordDroppedBuckets(
+                        countDocumentsOutside(selected), selected.getLast().getValue());
+                writeBuckets(selected, writer);
+            }
+            writer.writeVarLong(otherDocumentCount).writeSignedVarLong(countError);
+        }
+
+        @Override
+        void mergeState(WireReader reader, SearchTask task) {
+            mergeBuckets(reader, task);
+            otherDocumentCount += reader.readVarLong();
+            addCountError(reader.readSignedVarLong());
+        }
+
+        @Override
+        public String getTypeName() {
+            ValueType type = getFormat(ValueType.STRING).getType();
+            return type.isBinary() ? "sterms" : type.isFloatingPoint() ? "dterms" : "lterms";
+        }
+
+        @Override
+        public void renderFields(RenderContext context) throws IOException {
+            List<Map.Entry<TypedValue, Bucket>> selected = selectBuckets(size, minDocumentCount);
+            ValueFormat format = getFormat(ValueType.STRING);
+            context.generator.writeNumberField("doc_count_error_upper_bound", countError);
+            context.generator.writeNumberField(
+                    "sum_other_doc_count", otherDocumentCount + countDocumentsOutside(selected));
+            context.startBuckets(false);
+            for (Map.Entry<TypedValue, Bucket> entry : selected) {
+                context.startBucket("");
+                context.generator.writeFieldName("key");
+                ValueFormat.writeRawValue(entry.getKey(), context.generator);
+                if (format.hasTextForm()) {
+                    context.generator.writeStringField("key_as_string", format.formatValue(entry.getKey()));
+                }
+                context.endBucket(entry.getValue());
+            }
+            context.endBuckets();
+        }
+    }
+}

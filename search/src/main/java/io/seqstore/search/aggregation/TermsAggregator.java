@@ -1,0 +1,145 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.SegmentMatches;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueSource;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.LeafReaderContext;
+
+/**
+ * Collects a terms aggregation. A segment's ordinals are translated to shard-wide keys on first use, so no structure
+ * has to be rebuilt after a refresh.
+ */
+final class TermsAggregator extends BucketAggregator {
+    private final TermsAggregation aggregation;
+    private final ValueSource source;
+    private final ValueFormat format;
+    private final Column column;
+    private final KeyDictionary dictionary;
+    private final BitSet excludedKeys = new BitSet();
+    private int checkedKeyCount;
+    /** The key plus one of each ordinal of the current segment; 0 if not translated yet. */
+    private int[] keysByOrdinal = new int[0];
+
+    private boolean hasAllKeys;
+
+    TermsAggregator(TermsAggregation aggregation, AggregationContext context, boolean topLevel) throws IOException {
+        super(aggregation.children, context, topLevel);
+        this.aggregation = aggregation;
+        this.source = aggregation.options.resolveValues(context);
+        this.format = aggregation.options.createFormat(source.getFormat());
+        this.column = new Column(source);
+        this.dictionary = new KeyDictionary(context, source.getType());
+    }
+
+    @Override
+    void openSegment(LeafReaderContext segment) throws IOException {
+        column.openSegment(segment);
+        int ordinalCount = column.getOrdinalCount();
+        if (ordinalCount > keysByOrdinal.length) {
+            keysByOrdinal = new int[context.reserveGrowth(keysByOrdinal.length, ordinalCount, Integer.BYTES)];
+        } else {
+            Arrays.fill(keysByOrdinal, 0, ordinalCount, 0);
+        }
+    }
+
+    @Override
+    void assignKeys(DocumentBatch batch) throws IOException {
+        int valueCount = column.readValues(batch);
+        for (int index = 0; index < valueCount; index++) {
+            if (!column.isRepeatedValue(index)) {
+                int key = getKey(column.values[index]);
+                if (!excludedKeys.get(key)) {
+                    addDocument(batch, column.positions[index], key);
+                }
+            }
+        }
+    }
+
+    private int getKey(long value) throws IOException {
+        if (!source.getType().isBinary()) {
+            return applyKeyFilters(dictionary.addNumber(value));
+        }
+        int ordinal = (int) value;
+        if (keysByOrdinal[ordinal] == 0) {
+            keysByOrdinal[ordinal] = applyKeyFilters(dictionary.addBytes(column.lookUpOrdinal(ordinal))) + 1;
+        }
+        return keysByOrdinal[ordinal] - 1;
+    }
+
+    private int applyKeyFilters(int key) {
+        if (key == checkedKeyCount && (aggregation.include != null || aggregation.exclude != null)) {
+            checkedKeyCount++;
+            String text = format.formatValue(dictionary.getValue(key));
+            excludedKeys.set(
+                    key,
+                    (aggregation.include != null && !aggregation.include.test(text))
+                            || (aggregation.exclude != null && aggregation.exclude.test(text)));
+        }
+        return key;
+    }
+
+    /** Returns the keys of all live documents, matching or not, as {@code min_doc_count} 0 requires. */
+    private int[] getAllKeys() throws IOException {
+        if (!hasAllKeys) {
+            hasAllKeys = true;
+            for (LeafReaderContext segment : context.getShard().getSearcher().getLeafContexts()) {
+                openSegment(segment);
+                SegmentMatches.ofLiveDocuments(context.getShard(), segment).forEachBatch(batch -> {
+                    for (int index = column.readValues(batch) - 1; index >= 0; index--) {
+                        var _ = getKey(column.values[index]);
+                    }
+                });
+            }
+        }
+        return IntStream.range(0, dictionary.getSize())
+                .filter(key -> !excludedKeys.get(key))
+                .toArray();
+    }
+
+    private record Candidate(int key, Map.Entry<TypedValue, Bucket> entry) {}
+
+    @Override
+    public AggregationResult buildResult(int parentBucket) throws IOException {
+        context.getShard().getTask().checkActive();
+        BucketOrder order = aggregation.order;
+        boolean usesMetrics = order.usesMetrics();
+        AggregationResults noResults = aggregation.children.createResults();
+        PriorityQueue<Candidate> selected =
+                new PriorityQueue<>((left, right) -> order.compare(right.entry, left.entry));
+        long droppedCount = 0;
+        long minimumCount = 0;
+        for (int key : aggregation.minDocumentCount == 0 ? getAllKeys() : getKeys(parentBucket)) {
+            long documentCount = getDocumentCount(parentBucket, key);
+            if (documentCount < minimumCount) {
+                droppedCount += documentCount;
+                continue;
+            }
+            Bucket bucket = usesMetrics ? buildBucket(parentBucket, key) : new Bucket(documentCount, noResults);
+            selected.add(new Candidate(key, Map.entry(dictionary.getValue(key), bucket)));
+            if (selected.size() > aggregation.shardSize) {
+                droppedCount += selected.remove().entry.getValue().documentCount;
+                minimumCount =
+                        order.isByDescendingCount() ? selected.element().entry.getValue().documentCount : 0;
+            }
+        }
+        TermsAggregation.Result result = aggregation.new Result(source.getResultFormat());
+        for (Candidate candidate : selected) {
+            result.buckets.put(
+                    candidate.entry.getKey(),
+                    usesMetrics ? candidate.entry.getValue() : buildBucket(parentBucket, candidate.key));
+        }
+        if (droppedCount > 0) {
+            result.recordDroppedBuckets(droppedCount, selected.element().entry.getValue());
+        }
+        return result;
+    }
+}

@@ -1,0 +1,85 @@
+package io.seqstore.search.execution;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.aggregation.ShardAggregator;
+import io.seqstore.search.index.SearchView;
+import io.seqstore.search.query.FieldErrors;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.query.sort.HitCounter;
+import io.seqstore.search.query.sort.TopHits;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the query phase of one search on the shards of one node, and merges their results. Thread-safe. */
+public final class QueryPhase {
+    private final SearchSource source;
+    private final @Nullable Hit after;
+    private final SearchTask task;
+    private final QueryResult nodeResult;
+    private final AtomicLong nodeHitCount = new AtomicLong();
+    private @Nullable StoreException mergeFailure;
+
+    /** @param after the last hit of a scroll's previous page */
+    public QueryPhase(SearchSource source, @Nullable Hit after, SearchTask task) {
+        this.source = source;
+        this.after = after;
+        this.task = task;
+        this.nodeResult = new QueryResult(source);
+    }
+
+    /** If this throws, the shard has contributed nothing, or {@link #getResult} throws too. */
+    public void searchShard(int shardIndex, SearchView view, IndexMetadata index) throws IOException {
+        QueryContext context = new QueryContext(view, index, source.nowMillis(), task, new FieldErrors());
+        try (ShardAggregator aggregator = new ShardAggregator(source.aggregations(), context)) {
+            HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
+            TopHits topHits = source.size() == 0
+                    ? null
+                    : new TopHits(
+                            source.order(),
+                            source.getWindowSize(),
+                            shardIndex,
+                            context,
+                            source.searchAfter(),
+                            after,
+                            getBottomHit());
+            ShardSearch search = new ShardSearch(source, context, aggregator, counter, topHits);
+            search.collectSegments();
+            QueryResult result = new QueryResult(source, aggregator.buildResults(), context.getFieldErrors());
+            result.hits = topHits == null ? List.of() : topHits.drainHits();
+            result.totalHits = counter.getShardCount();
+            result.maxScore = search.getMaxScore();
+            result.skippedShardCount = search.isSkipped() ? 1 : 0;
+            WireWriter encodedResult = new WireWriter();
+            result.writeTo(encodedResult);
+            mergeResult(encodedResult.toReader());
+        }
+    }
+
+    private synchronized @Nullable Hit getBottomHit() {
+        return nodeResult.hits.size() == source.getWindowSize() ? nodeResult.hits.getLast() : null;
+    }
+
+    private synchronized void mergeResult(WireReader reader) {
+        try {
+            nodeResult.mergeFrom(reader, task);
+        } catch (RuntimeException e) {
+            mergeFailure = StoreException.from(e);
+            throw e;
+        }
+    }
+
+    /** Call after the last shard. Throws if a shard was merged only in part. */
+    public synchronized QueryResult getResult() {
+        if (mergeFailure != null) {
+            throw mergeFailure;
+        }
+        return nodeResult;
+    }
+}

@@ -1,0 +1,86 @@
+package io.seqstore.search.execution;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.aggregation.AggregationResults;
+import io.seqstore.search.query.FieldErrors;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.Hit;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The outcome of the query phase on one shard, or merged over several. Not thread-safe. */
+public final class QueryResult {
+    private final SearchSource source;
+    private final AggregationResults aggregations;
+    List<Hit> hits = List.of();
+    long totalHits;
+    float maxScore;
+    int skippedShardCount;
+    private final FieldErrors fieldErrors;
+
+    public QueryResult(SearchSource source) {
+        this(source, source.aggregations().createResults(), new FieldErrors());
+    }
+
+    QueryResult(SearchSource source, AggregationResults aggregations, FieldErrors fieldErrors) {
+        this.fieldErrors = fieldErrors;
+        this.source = source;
+        this.aggregations = aggregations;
+    }
+
+    /** Returns the first {@code from + size} hits, in order. */
+    public List<Hit> getHits() {
+        return hits;
+    }
+
+    /** Returns the number of matches; above the request's limit it is a lower bound. */
+    public long getTotalHits() {
+        return totalHits;
+    }
+
+    public void setTotalHits(long count) {
+        totalHits = count;
+    }
+
+    public float getMaxScore() {
+        return maxScore;
+    }
+
+    public int getSkippedShardCount() {
+        return skippedShardCount;
+    }
+
+    public AggregationResults getAggregations() {
+        return aggregations;
+    }
+
+    public FieldErrors getFieldErrors() {
+        return fieldErrors;
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeVarLong(totalHits).writeDouble(maxScore).writeVarInt(skippedShardCount);
+        fieldErrors.writeTo(writer);
+        aggregations.writeTo(writer.writeCollection(hits, Hit::writeTo));
+    }
+
+    public void mergeFrom(WireReader reader, SearchTask task) {
+        totalHits += reader.readVarLong();
+        maxScore = Math.max(maxScore, (float) reader.readDouble());
+        skippedShardCount += reader.readVarInt();
+        fieldErrors.mergeFrom(reader);
+        List<Hit> mergedHits = new ArrayList<>(reader.readList(Hit::readFrom));
+        if (!mergedHits.isEmpty()) {
+            mergedHits.addAll(hits);
+            mergedHits.sort(source.order());
+            mergedHits
+                    .subList(Math.min(mergedHits.size(), source.getWindowSize()), mergedHits.size())
+                    .clear();
+            task.reserveBytes(
+                    (mergedHits.size() - hits.size()) * mergedHits.getFirst().estimateHeapBytes());
+            hits = mergedHits;
+        }
+        aggregations.mergeFrom(reader, task);
+    }
+}

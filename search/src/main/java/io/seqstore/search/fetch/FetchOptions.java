@@ -1,0 +1,71 @@
+package io.seqstore.search.fetch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.seqstore.search.query.JsonFields;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each hit shows.
+ *
+ * @param sourceFilter null omits the source
+ * @param showsMetadata false omits {@code _id} and {@code _routing}
+ */
+public record FetchOptions(
+        @Nullable SourceFilter sourceFilter,
+        boolean showsMetadata,
+        boolean showsVersion,
+        boolean showsSeqNo,
+        List<FieldRequest> fields,
+        List<FieldRequest> docValueFields,
+        List<HighlightOptions> highlights) {
+    private static final int MAX_FIELD_PATTERN_COUNT = 1024;
+
+    /** A field name or pattern, with an optional date or number format. */
+    public record FieldRequest(String pattern, @Nullable String format) {
+        static FieldRequest parse(String owner, JsonNode definition) {
+            if (!definition.isObject()) {
+                return new FieldRequest(
+                        JsonFields.requireScalar(owner, definition).asText(), null);
+            }
+            JsonFields fields = new JsonFields(owner, definition);
+            FieldRequest request = new FieldRequest(fields.requireString("field"), fields.getString("format"));
+            fields.getChoice("include_unmapped", "false");
+            fields.rejectUnreadKeys();
+            return request;
+        }
+    }
+
+    public static FetchOptions parse(JsonFields body) {
+        // No field is stored apart from the source, so stored_fields selects nothing.
+        List<String> storedFields = body.getStrings("stored_fields");
+        for (String name : storedFields) {
+            if (!name.equals("*") && !name.startsWith("_")) {
+                throw JsonFields.createError("[stored_fields] does not support field [" + name + "]; use [fields]");
+            }
+        }
+        JsonNode source = body.getNode("_source");
+        boolean showsSourceByDefault = body.getNode("stored_fields") == null || storedFields.contains("_source");
+        return new FetchOptions(
+                SourceFilter.parse(
+                        source != null ? source : JsonNodeFactory.instance.booleanNode(showsSourceByDefault)),
+                !storedFields.contains("_none_"),
+                body.getBoolean("version", false),
+                body.getBoolean("seq_no_primary_term", false),
+                parseFieldRequests(body, "fields"),
+                parseFieldRequests(body, "docvalue_fields"),
+                HighlightOptions.parse(body.getNode("highlight")));
+    }
+
+    private static List<FieldRequest> parseFieldRequests(JsonFields body, String key) {
+        List<JsonNode> elements = JsonFields.toElements(body.getNode(key));
+        if (elements.size() > MAX_FIELD_PATTERN_COUNT) {
+            throw JsonFields.createError("[" + key + "] has [" + elements.size()
+                    + "] elements, which exceeds the limit of [" + MAX_FIELD_PATTERN_COUNT + "]");
+        }
+        return elements.stream()
+                .map(element -> FieldRequest.parse(key, element))
+                .toList();
+    }
+}

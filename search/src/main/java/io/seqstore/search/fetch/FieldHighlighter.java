@@ -1,0 +1,83 @@
+package io.seqstore.search.fetch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.query.HighlightTerms;
+import io.seqstore.search.query.Token;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
+
+/** Marks a query's terms in the values of one field, by analyzing them again. */
+record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOptions options) {
+    private static final int MAX_TOKEN_COUNT = 50_000;
+
+    private record Fragment(int index, int matchCount, String text) {}
+
+    /** Returns the fragments with the most matches. */
+    List<String> highlightValues(List<JsonNode> values) {
+        List<Fragment> fragments = new ArrayList<>();
+        for (JsonNode value : values) {
+            String text = value.asText();
+            if (text.length() <= field.getMapping().getIgnoreAbove()) {
+                addFragments(text, terms.selectMatches(Token.analyzeText(field, text, MAX_TOKEN_COUNT)), fragments);
+            }
+        }
+        return fragments.stream()
+                .sorted(Comparator.comparingInt(Fragment::matchCount).reversed())
+                .limit(options.fragmentCount() == 0 ? Long.MAX_VALUE : options.fragmentCount())
+                .sorted(Comparator.comparingInt(fragment -> options.ordersByScore() ? 0 : fragment.index))
+                .map(Fragment::text)
+                .toList();
+    }
+
+    private void addFragments(String text, List<Token> matches, List<Fragment> fragments) {
+        int size = options.fragmentCount() == 0 || options.fragmentSize() == 0
+                ? text.length()
+                : Math.min(text.length(), options.fragmentSize());
+        int previousEnd = 0;
+        int next = 0;
+        while (next < matches.size()) {
+            int first = next;
+            int matchStart = matches.get(first).startOffset();
+            int offset = Math.max(previousEnd, Math.min(matchStart - size / 4, text.length() - size));
+            while (offset < matchStart && isInsideWord(text, offset)) {
+                offset++;
+            }
+            int end = Math.min(text.length(), offset + size);
+            StringBuilder fragment = new StringBuilder();
+            while (next < matches.size() && (next == first || matches.get(next).startOffset() < end)) {
+                Token match = matches.get(next++);
+                fragment.append(encodeText(text, offset, match.startOffset()))
+                        .append(options.openingTag())
+                        .append(encodeText(text, match.startOffset(), match.endOffset()))
+                        .append(options.closingTag());
+                offset = match.endOffset();
+            }
+            while (end > offset && isInsideWord(text, end)) {
+                end--;
+            }
+            previousEnd = Math.max(offset, end);
+            fragments.add(new Fragment(
+                    fragments.size(),
+                    next - first,
+                    fragment.append(encodeText(text, offset, previousEnd))
+                            .toString()
+                            .strip()));
+        }
+    }
+
+    private static boolean isInsideWord(String text, int offset) {
+        return offset > 0
+                && offset < text.length()
+                && (Character.isLowSurrogate(text.charAt(offset))
+                        || (Character.isLetterOrDigit(text.charAt(offset - 1))
+                                && Character.isLetterOrDigit(text.charAt(offset))));
+    }
+
+    private String encodeText(String text, int start, int end) {
+        String part = text.substring(start, end);
+        return options.escapesHtml() ? SimpleHTMLEncoder.htmlEncode(part) : part;
+    }
+}

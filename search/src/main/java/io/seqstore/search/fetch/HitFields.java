@@ -1,0 +1,162 @@
+package io.seqstore.search.fetch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.index.SearchView;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.time.ZoneOffset;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@code fields} of hits on one shard: from the source, and from doc values for {@code docvalue_fields}. */
+final class HitFields {
+    private static final int MAX_DOC_VALUE_FIELD_COUNT = 200;
+
+    private record SourceField(
+            FieldMapping mapping, SourceValues values, ValueFormat inputFormat, ValueFormat outputFormat) {}
+
+    private record DocValueField(Column column, ValueFormat format) {}
+
+    private final QueryContext context;
+    private final Map<String, List<SourceField>> sourceFields = new LinkedHashMap<>();
+    private final Map<String, DocValueField> docValueFields = new LinkedHashMap<>();
+    private final DocValueField ignoredField;
+    private final DocumentBatch batch = new DocumentBatch();
+
+    HitFields(FetchOptions options, QueryContext context) {
+        this.context = context;
+        this.ignoredField = resolveDocValueField("_ignored", null);
+        SearchView view = context.getView();
+        for (FetchOptions.FieldRequest request : options.fields()) {
+            for (String name : context.expandFieldPattern(request.pattern())) {
+                sourceFields.put(
+                        name,
+                        view.getFieldVariants(name).stream()
+                                .map(field -> new SourceField(
+                                        field.getMapping(),
+                                        new SourceValues(field, view.getCatalog()),
+                                        ValueFormat.ofField(field, null, ZoneOffset.UTC),
+                                        ValueFormat.ofField(
+                                                field,
+                                                field.getKind().isDate() ? request.format() : null,
+                                                ZoneOffset.UTC)))
+                                .toList());
+            }
+        }
+        for (FetchOptions.FieldRequest request : options.docValueFields()) {
+            for (String name : context.expandFieldPattern(request.pattern())) {
+                if (name.equals(request.pattern())
+                        || view.getCatalog().getVariants(name).stream().anyMatch(FieldMapping::isAggregatable)) {
+                    docValueFields.put(name, resolveDocValueField(name, request.format()));
+                }
+                if (docValueFields.size() > MAX_DOC_VALUE_FIELD_COUNT) {
+                    throw StoreException.ofIllegalArgument("[docvalue_fields] selects more than the limit of ["
+                            + MAX_DOC_VALUE_FIELD_COUNT + "] fields");
+                }
+            }
+        }
+    }
+
+    private DocValueField resolveDocValueField(String name, @Nullable String pattern) {
+        ValueSource source = ValueSource.resolve(context, name, ValueType.STRING);
+        return new DocValueField(new Column(source), new ValueFormat(source.getFormat(), pattern, ZoneOffset.UTC));
+    }
+
+    void openSegment(LeafReaderContext segment) throws IOException {
+        ignoredField.column.openSegment(segment);
+        for (DocValueField field : docValueFields.values()) {
+            field.column.openSegment(segment);
+        }
+    }
+
+    /** Returns the paths of the document's values that were not indexed. */
+    ArrayNode readIgnoredFields(int document) throws IOException {
+        return readDocValues(ignoredField, document);
+    }
+
+    ObjectNode readFields(int document, JsonNode source) throws IOException {
+        ObjectNode fields = Json.MAPPER.createObjectNode();
+        for (Map.Entry<String, DocValueField> entry : docValueFields.entrySet()) {
+            if (!sourceFields.containsKey(entry.getKey())) {
+                fields.set(entry.getKey(), readDocValues(entry.getValue(), document));
+            }
+        }
+        sourceFields.forEach((name, variants) -> {
+            if (!variants.isEmpty()) {
+                ArrayNode output = fields.putArray(name);
+                variants.getFirst()
+                        .values
+                        .extractValues(source)
+                        .forEach(value -> appendSourceValue(variants, value, output));
+            }
+        });
+        return fields.removeIf(JsonNode::isEmpty);
+    }
+
+    private ArrayNode readDocValues(DocValueField field, int document) throws IOException {
+        batch.documents[0] = document;
+        batch.count = 1;
+        ValueType type = field.format.getType();
+        ArrayNode output = Json.MAPPER.createArrayNode();
+        int valueCount = field.column.readValues(batch);
+        for (int index = 0; index < valueCount; index++) {
+            long value = field.column.values[index];
+            appendValue(
+                    type.isBinary()
+                            ? TypedValue.ofBytes(type, field.column.lookUpOrdinal(value))
+                            : TypedValue.ofNumber(type, value),
+                    field.format,
+                    output);
+        }
+        return output;
+    }
+
+    /** Uses the first variant that holds the value. A value that fits none was not indexed, and is omitted. */
+    private void appendSourceValue(List<SourceField> variants, JsonNode value, ArrayNode output) {
+        for (SourceField variant : variants) {
+            FieldKind kind = variant.mapping.kind();
+            if (value.asText().length() > variant.mapping.getIgnoreAbove()
+                    || (kind == FieldKind.LONG && variants.size() > 1 && value.isFloatingPointNumber())) {
+                continue;
+            }
+            try {
+                TypedValue parsed = variant.inputFormat.parseValue(value, context.getNowMillis());
+                if (kind == FieldKind.FLOAT) {
+                    output.add((float) parsed.toDouble());
+                } else {
+                    appendValue(parsed, variant.outputFormat, output);
+                }
+                return;
+            } catch (StoreException _) {
+                // The value does not fit this variant.
+            }
+        }
+    }
+
+    private static void appendValue(TypedValue value, ValueFormat format, ArrayNode output) {
+        if (value.type() == ValueType.BOOLEAN) {
+            output.add(value.number() != 0);
+        } else if (value.type().isBinary() || format.hasTextForm()) {
+            output.add(format.formatValue(value));
+        } else if (value.type() == ValueType.LONG) {
+            output.add(value.number());
+        } else {
+            output.add(value.toDouble());
+        }
+    }
+}

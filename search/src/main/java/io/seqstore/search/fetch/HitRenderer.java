@@ -1,0 +1,181 @@
+package io.seqstore.search.fetch;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.query.HighlightTerms;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.QueryDefinition;
+import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.query.sort.HitOrder;
+import io.seqstore.search.query.sort.SortColumn;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.util.BytesRef;
+
+/** The fetch phase on one shard: reads the documents of hits and renders each as a JSON object. Not thread-safe. */
+public final class HitRenderer {
+    /** Bounds the sources that are in memory before their size is known. */
+    private static final int TARGET_CHUNK_BYTES = 64 * 1024;
+
+    private record HighlightedField(SourceValues values, FieldHighlighter highlighter) {}
+
+    private final FetchOptions options;
+    private final QueryContext context;
+    private final HitFields hitFields;
+    private final List<SortColumn> sortColumns;
+    private final Map<String, HighlightedField> highlightedFields = new LinkedHashMap<>();
+
+    public HitRenderer(FetchOptions options, QueryDefinition query, HitOrder order, QueryContext context) {
+        this.options = options;
+        this.context = context;
+        this.hitFields = new HitFields(options, context);
+        this.sortColumns = order.isByRelevance()
+                ? List.of()
+                : order.keys().stream().map(key -> new SortColumn(key, context)).toList();
+        if (!options.highlights().isEmpty()) {
+            HighlightTerms terms = new HighlightTerms();
+            query.toQuery(context.withHighlightTerms(terms));
+            options.highlights().forEach(highlight -> addHighlighters(highlight, terms));
+        }
+    }
+
+    private void addHighlighters(HighlightOptions highlight, HighlightTerms allTerms) {
+        for (String name : context.expandFieldPattern(highlight.fieldPattern())) {
+            for (SearchField field : context.getView().getFieldVariants(name)) {
+                HighlightTerms terms =
+                        highlight.requiresFieldMatch() ? allTerms.selectField(field.getName()) : allTerms;
+                if (!terms.isEmpty() && (field.getKind() == FieldKind.TEXT || field.getKind() == FieldKind.KEYWORD)) {
+                    highlightedFields.put(
+                            name,
+                            new HighlightedField(
+                                    new SourceValues(field, context.getView().getCatalog()),
+                                    new FieldHighlighter(field, terms, highlight)));
+                }
+            }
+        }
+    }
+
+    /** @param loader returns the document of each sequence number */
+    public void renderHits(
+            List<Hit> hits, Function<long[], List<StoredDocument>> loader, BiConsumer<Hit, byte[]> consumer)
+            throws IOException {
+        List<LeafReaderContext> segments = context.getSearcher().getLeafContexts();
+        Map<Integer, List<Hit>> hitsBySegment = hits.stream()
+                .sorted(Comparator.comparingInt(Hit::document))
+                .collect(Collectors.groupingBy(hit -> ReaderUtil.subIndex(hit.document(), segments)));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (JsonGenerator generator = Json.MAPPER.createGenerator(output).setRootValueSeparator(null)) {
+            for (Map.Entry<Integer, List<Hit>> entry : hitsBySegment.entrySet()) {
+                LeafReaderContext segment = segments.get(entry.getKey());
+                hitFields.openSegment(segment);
+                long[] seqNos = readSeqNos(segment, entry.getValue());
+                int chunkSize = 1;
+                int next = 0;
+                while (next < seqNos.length) {
+                    context.getTask().checkActive();
+                    int largestBytes = 1;
+                    for (StoredDocument document :
+                            loader.apply(Arrays.copyOfRange(seqNos, next, Math.min(seqNos.length, next + chunkSize)))) {
+                        Hit hit = entry.getValue().get(next++);
+                        renderHit(hit, hit.document() - segment.docBase, document, generator);
+                        generator.flush();
+                        context.getTask().reserveBytes(2L * output.size());
+                        consumer.accept(hit, output.toByteArray());
+                        output.reset();
+                        largestBytes = Math.max(largestBytes, document.source().length);
+                    }
+                    chunkSize = Math.clamp(TARGET_CHUNK_BYTES / largestBytes, 1, 128);
+                }
+            }
+        }
+    }
+
+    private long[] readSeqNos(LeafReaderContext segment, List<Hit> hits) throws IOException {
+        long[] seqNos = new long[hits.size()];
+        context.getView()
+                .getSeqNos(segment.reader())
+                .longValues(
+                        seqNos.length,
+                        hits.stream()
+                                .mapToInt(hit -> hit.document() - segment.docBase)
+                                .toArray(),
+                        seqNos,
+                        -1);
+        return seqNos;
+    }
+
+    private void renderHit(Hit hit, int segmentDocument, StoredDocument document, JsonGenerator generator)
+            throws IOException {
+        generator.writeStartObject();
+        renderMetadata(hit, document, generator);
+        writeUnlessEmpty("_ignored", hitFields.readIgnoredFields(segmentDocument), generator);
+        if (options.sourceFilter() != null) {
+            generator.writeFieldName("_source");
+            RawJson.writeValue(generator, new BytesRef(options.sourceFilter().filterSource(document.source())));
+        }
+        boolean needsTree = !options.fields().isEmpty() || !highlightedFields.isEmpty();
+        long treeBytes = needsTree ? 16L * document.source().length : 0;
+        context.getTask().reserveBytes(treeBytes);
+        JsonNode source = needsTree ? Json.MAPPER.readTree(document.source()) : MissingNode.getInstance();
+        writeUnlessEmpty("fields", hitFields.readFields(segmentDocument, source), generator);
+        ObjectNode highlights = Json.MAPPER.createObjectNode();
+        highlightedFields.forEach((name, field) -> field.highlighter
+                .highlightValues(field.values.extractValues(source))
+                .forEach(fragment -> highlights.withArrayProperty(name).add(fragment)));
+        writeUnlessEmpty("highlight", highlights, generator);
+        context.getTask().releaseBytes(treeBytes);
+        if (!sortColumns.isEmpty()) {
+            generator.writeArrayFieldStart("sort");
+            for (int index = 0; index < sortColumns.size(); index++) {
+                sortColumns.get(index).writeSortValue(hit.sortValues()[index], generator);
+            }
+            generator.writeEndArray();
+        }
+        generator.writeEndObject();
+    }
+
+    private void renderMetadata(Hit hit, StoredDocument document, JsonGenerator generator) throws IOException {
+        Operation operation = document.operation();
+        generator.writeStringField("_index", context.getIndex().name());
+        if (options.showsMetadata()) {
+            generator.writeStringField("_id", operation.getId());
+        }
+        if (options.showsVersion()) {
+            generator.writeNumberField("_version", operation.version());
+        }
+        if (options.showsSeqNo()) {
+            generator.writeNumberField("_seq_no", operation.seqNo());
+            generator.writeNumberField("_primary_term", document.term());
+        }
+        if (Float.isNaN(hit.score())) {
+            generator.writeNullField("_score");
+        } else {
+            generator.writeNumberField("_score", hit.score());
+        }
+        if (options.showsMetadata() && operation.routing() != null) {
+            generator.writeStringField("_routing", operation.routing());
+        }
+    }
+
+    private static void writeUnlessEmpty(String name, JsonNode value, JsonGenerator generator) throws IOException {
+        if (!value.isEmpty()) {
+            generator.writeObjectField(name, value);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.seqstore.search.fetch;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.seqstore.common.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import org.apache.lucene.util.BytesRef;
+
+/** Copies encoded JSON into a response without parsing it. */
+public final class RawJson {
+    private RawJson() {}
+
+    /** @param generator must write to an {@link OutputStream} */
+    public static void writeValue(JsonGenerator generator, BytesRef json) throws IOException {
+        generator.writeRawValue("");
+        generator.flush();
+        ((OutputStream) generator.getOutputTarget()).write(json.bytes, json.offset, json.length);
+    }
+
+    /** Writes the fields of a JSON object. */
+    public interface FieldWriter {
+        void writeFields(JsonGenerator generator) throws IOException;
+    }
+
+    /** Returns a JSON object. The generator supports {@link #writeValue}. */
+    public static byte[] renderObject(FieldWriter writer) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+            generator.writeStartObject();
+            writer.writeFields(generator);
+            generator.writeEndObject();
+        }
+        return output.toByteArray();
+    }
+}

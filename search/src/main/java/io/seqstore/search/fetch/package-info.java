@@ -1,0 +1,2 @@
+/** Renders hits: source filtering, fields and highlighting. */
+package io.seqstore.search.fetch;

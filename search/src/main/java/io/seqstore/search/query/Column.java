@@ -1,0 +1,161 @@
+package io.seqstore.search.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.search.mapping.FieldKind;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.DocValuesSkipper;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the values of batches of documents: encoded numbers, or the segment's ordinals of strings. Not thread-safe. */
+public final class Column {
+    private static final int[] IDENTITY =
+            IntStream.range(0, DocumentBatch.CAPACITY).toArray();
+
+    /** The output of {@link #readValues}, in document order and ascending within a document. */
+    public long[] values = new long[DocumentBatch.CAPACITY];
+    /** For each value, the position of its document in the batch. */
+    public int[] positions = IDENTITY;
+
+    private final ValueSource source;
+    private final SortedNumericDocValues[] numbers;
+    private int[] sparsePositions = new int[0];
+    private SortedSetDocValues terms = DocValues.emptySortedSet();
+    private @Nullable LeafReader reader;
+    private @Nullable NumericDocValues denseNumbers;
+    private int lastDocument;
+
+    public Column(ValueSource source) {
+        this.source = source;
+        this.numbers = new SortedNumericDocValues[source.getType().isBinary() ? 0 : source.variants.size()];
+    }
+
+    public void openSegment(LeafReaderContext segment) throws IOException {
+        reader = segment.reader();
+        openIterators(reader);
+    }
+
+    private void openIterators(LeafReader leaf) throws IOException {
+        lastDocument = -1;
+        if (source.getType().isBinary() && !source.variants.isEmpty()) {
+            terms = source.variants.getFirst().getTermValues(leaf);
+        }
+        for (int variant = 0; variant < numbers.length; variant++) {
+            numbers[variant] = source.variants.get(variant).getNumericValues(leaf);
+        }
+        DocValuesSkipper skipper = getSkipper();
+        denseNumbers =
+                skipper != null && skipper.docCount() == leaf.maxDoc() ? DocValues.unwrapSingleton(numbers[0]) : null;
+    }
+
+    /** Returns the value ranges of the open segment and of its blocks, if they are known. */
+    public @Nullable DocValuesSkipper getSkipper() throws IOException {
+        return numbers.length == 1 && reader != null
+                ? source.variants.getFirst().getSkipper(reader)
+                : null;
+    }
+
+    /** Returns whether every document of the open segment has exactly one number. */
+    public boolean isDense() {
+        return denseNumbers != null;
+    }
+
+    /** Fills {@link #values} and {@link #positions} and returns their length. Batches may come in any order. */
+    public int readValues(DocumentBatch batch) throws IOException {
+        if (batch.documents[0] <= lastDocument) {
+            openIterators(requireNonNull(reader));
+        }
+        lastDocument = batch.documents[batch.count - 1];
+        if (denseNumbers != null && !batch.hasDuplicates) {
+            denseNumbers.longValues(batch.count, batch.documents, values, 0);
+            positions = IDENTITY;
+            return batch.count;
+        }
+        int valueCount = 0;
+        for (int position = 0; position < batch.count; position++) {
+            int start = valueCount;
+            int document = batch.documents[position];
+            valueCount = numbers.length == 0 ? readOrdinals(document, start) : readNumbers(document, start);
+            if (valueCount == start && source.missingValue != null) {
+                ensureCapacity(start + 1);
+                values[valueCount++] =
+                        source.getType().isBinary() ? terms.getValueCount() : source.missingValue.number();
+            }
+            for (int index = start; index < valueCount; index++) {
+                sparsePositions[index] = position;
+            }
+        }
+        positions = sparsePositions;
+        return valueCount;
+    }
+
+    private int readOrdinals(int document, int start) throws IOException {
+        int end = terms.advanceExact(document) ? start + terms.docValueCount() : start;
+        ensureCapacity(end);
+        for (int index = start; index < end; index++) {
+            values[index] = terms.nextOrd();
+        }
+        return end;
+    }
+
+    private int readNumbers(int document, int start) throws IOException {
+        int index = start;
+        for (int variant = 0; variant < numbers.length; variant++) {
+            int end = numbers[variant].advanceExact(document) ? index + numbers[variant].docValueCount() : index;
+            boolean needsWidening =
+                    numbers.length > 1 && source.variants.get(variant).getKind() == FieldKind.LONG;
+            ensureCapacity(end);
+            while (index < end) {
+                long value = numbers[variant].nextValue();
+                values[index++] = needsWidening ? NumericUtils.doubleToSortableLong((double) value) : value;
+            }
+        }
+        if (numbers.length > 1) {
+            Arrays.sort(values, start, index);
+        }
+        return index;
+    }
+
+    private void ensureCapacity(int valueCount) {
+        if (valueCount > sparsePositions.length) {
+            int capacity = Math.max(values.length, ArrayUtil.oversize(valueCount, Long.BYTES));
+            source.context.getTask().reserveBytes(12L * (capacity - values.length));
+            values = Arrays.copyOf(values, capacity);
+            sparsePositions = Arrays.copyOf(sparsePositions, capacity);
+        }
+    }
+
+    /** Returns whether the same document has this value at the previous index. */
+    public boolean isRepeatedValue(int index) {
+        return index > 0 && positions[index] == positions[index - 1] && values[index] == values[index - 1];
+    }
+
+    /** The last ordinal stands for the source's missing value. */
+    public int getOrdinalCount() {
+        return Math.toIntExact(terms.getValueCount() + 1);
+    }
+
+    /** The result is valid until the next call. */
+    public BytesRef lookUpOrdinal(long ordinal) throws IOException {
+        return ordinal == terms.getValueCount()
+                ? requireNonNull(source.missingValue).bytes()
+                : terms.lookupOrd(ordinal);
+    }
+
+    /** Returns the ordinal of the first term that is not less than {@code term}. */
+    public long findCeilingOrdinal(BytesRef term) throws IOException {
+        long ordinal = terms.lookupTerm(term);
+        return ordinal < 0 ? -ordinal - 1 : ordinal;
+    }
+}

@@ -1,0 +1,49 @@
+package io.seqstore.search.query;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Errors about a field that count only if no shard can use the field. Dynamic fields live in the shards' catalogs, so one
+ * shard can lack a field, or have it with another type. Not thread-safe.
+ */
+public final class FieldErrors {
+    private final Set<String> validUses = new HashSet<>();
+    private final Map<String, StoreException> errorsByUse = new TreeMap<>();
+
+    /** @param use names the field and what the request does with it */
+    public void recordValidUse(String use) {
+        validUses.add(use);
+        errorsByUse.remove(use);
+    }
+
+    public void recordError(String use, StoreException error) {
+        if (!validUses.contains(use)) {
+            errorsByUse.putIfAbsent(use, error);
+        }
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeCollection(validUses, (use, output) -> output.writeString(use))
+                .writeVarInt(errorsByUse.size());
+        errorsByUse.forEach((use, error) -> error.writeTo(writer.writeString(use)));
+    }
+
+    public void mergeFrom(WireReader reader) {
+        reader.readList(WireReader::readString).forEach(this::recordValidUse);
+        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+            recordError(reader.readString(), StoreException.readFrom(reader));
+        }
+    }
+
+    public void throwFirstError() {
+        if (!errorsByUse.isEmpty()) {
+            throw errorsByUse.values().iterator().next();
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.seqstore.search.query;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.index.SearchField;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** The type of a field in one shard, with the date pattern of its mapping. */
+public record FieldFormat(ValueType type, @Nullable String datePattern) {
+    private static final ValueType[] TYPES = ValueType.values();
+    private static final Comparator<FieldFormat> ORDER =
+            Comparator.comparing(FieldFormat::type).thenComparing(format -> String.valueOf(format.datePattern));
+
+    public static FieldFormat ofField(SearchField field) {
+        ValueType type = switch (field.getKind()) {
+            case TEXT, KEYWORD, UNINDEXED -> ValueType.STRING;
+            case IP -> ValueType.IP;
+            case LONG -> ValueType.LONG;
+            case DOUBLE -> ValueType.DOUBLE;
+            case FLOAT -> ValueType.FLOAT;
+            case DATE -> ValueType.DATE;
+            case DATE_NANOS -> ValueType.DATE_NANOS;
+            case BOOLEAN -> ValueType.BOOLEAN;
+        };
+        return new FieldFormat(type, type.isDate() ? field.getDateFormat().getPattern() : null);
+    }
+
+    public static FieldFormat readFrom(WireReader reader) {
+        return new FieldFormat(reader.readEnum(TYPES), reader.readOptionalString());
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeEnum(type).writeOptionalString(datePattern);
+    }
+
+    /** Chooses the format of merged results, whatever the order in which they arrive. */
+    public FieldFormat selectWider(@Nullable FieldFormat other) {
+        return other == null || ORDER.compare(this, other) > 0 ? this : other;
+    }
+}

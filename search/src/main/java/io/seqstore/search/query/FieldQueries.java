@@ -1,0 +1,241 @@
+package io.seqstore.search.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldKind;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the term-level queries. A query on a field with several variants matches in any of them. */
+public final class FieldQueries {
+    private FieldQueries() {}
+
+    /**
+     * @param lenient whether a value that does not fit the field matches nothing instead of being an error
+     * @param factory throws status 400 if the value does not fit, and returns null if it has no terms
+     */
+    static @Nullable Query combineVariants(
+            QueryContext context, String name, boolean lenient, Function<SearchField, @Nullable Query> factory) {
+        context.countClauses(1);
+        List<SearchField> variants = context.getView().getFieldVariants(name);
+        List<Query> queries = new ArrayList<>();
+        for (SearchField field : variants) {
+            try {
+                Query query = factory.apply(field);
+                if (query != null) {
+                    queries.add(query);
+                }
+                if (isString(field)) {
+                    context.getFieldErrors().recordValidUse(name);
+                }
+            } catch (StoreException error) {
+                if (!lenient) {
+                    context.reportTypeError(field, name, error);
+                }
+                queries.add(Queries.NONE);
+            }
+        }
+        return variants.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, 0);
+    }
+
+    private static Query createQuery(
+            QueryContext context, String name, Function<SearchField, @Nullable Query> factory) {
+        return requireNonNull(combineVariants(context, name, false, factory));
+    }
+
+    static boolean isString(SearchField field) {
+        return field.getKind() == FieldKind.TEXT || field.getKind() == FieldKind.KEYWORD;
+    }
+
+    /** Returns whether the field can be queried although it is not in the search index. */
+    static boolean isVirtualField(String name) {
+        return name.equals("_id") || name.equals("_index");
+    }
+
+    /** Matches documents with a value in a field that {@code pattern} matches, or in a field below that object. */
+    public static Query createExistsQuery(QueryContext context, String pattern) {
+        if (isVirtualField(pattern)) {
+            return Queries.ALL;
+        }
+        boolean isObject = !Wildcards.isPattern(pattern) && context.getView().getField(pattern) == null;
+        List<Query> queries = context.expandFieldPattern(isObject ? pattern + ".*" : pattern).stream()
+                .flatMap(name -> context.getView().getFieldVariants(name).stream())
+                .filter(field -> field.getMapping().isSearchable())
+                .map(SearchField::newExistsQuery)
+                .toList();
+        return new ConstantScoreQuery(Queries.combineClauses(queries, BooleanClause.Occur.SHOULD));
+    }
+
+    static Query createTermQuery(QueryContext context, String name, JsonNode value) {
+        return isVirtualField(name)
+                ? createTermsQuery(context, name, List.of(value))
+                : createQuery(context, name, field -> matchValue(context, field, value, ZoneOffset.UTC));
+    }
+
+    static Query createTermsQuery(QueryContext context, String name, List<JsonNode> values) {
+        List<String> texts = values.stream().map(JsonNode::asText).toList();
+        return switch (name) {
+            case "_id" -> context.getView().newIdsQuery(texts);
+            case "_index" -> Wildcards.matchesAny(texts, context.getIndex().name()) ? Queries.ALL : Queries.NONE;
+            default ->
+                createQuery(
+                        context,
+                        name,
+                        field -> isString(field)
+                                ? matchStrings(context, field, texts)
+                                : matchValues(context, field, values));
+        };
+    }
+
+    private static Query matchStrings(QueryContext context, SearchField field, List<String> texts) {
+        Set<BytesRef> terms = texts.stream().map(field::normalizeTerm).collect(Collectors.toSet());
+        context.recordHighlight(highlight -> highlight.addTerms(field, terms::contains));
+        return field.newTermsQuery(terms);
+    }
+
+    /** A value can stand for a range: an address block, or a date without a time. */
+    private static Query matchValues(QueryContext context, SearchField field, List<JsonNode> values) {
+        List<Query> queries = new ArrayList<>();
+        LongArrayList numbers = new LongArrayList();
+        List<BytesRef> addresses = new ArrayList<>();
+        for (JsonNode value : values) {
+            if (field.getKind().isNumeric()) {
+                NumericRange range =
+                        NumericRange.resolve(field, RangeBounds.ofValue(value, ZoneOffset.UTC), context.getNowMillis());
+                if (range.lower() == range.upper()) {
+                    numbers.add(range.lower());
+                } else {
+                    queries.add(range.toQuery(context, field));
+                }
+            } else if (value.asText().contains("/")) {
+                queries.add(matchAddress(field, value.asText()));
+            } else {
+                addresses.add(ValueFormat.ofField(field, null, ZoneOffset.UTC).parseAddress(value.asText()));
+            }
+        }
+        queries.add(
+                field.getKind().isNumeric()
+                        ? field.newLongSetQuery(numbers.toArray())
+                        : field.newTermsQuery(addresses));
+        return new ConstantScoreQuery(Queries.combineClauses(queries, BooleanClause.Occur.SHOULD));
+    }
+
+    static Query matchValue(QueryContext context, SearchField field, JsonNode value, ZoneId zone) {
+        if (field.getKind().isNumeric()) {
+            return NumericRange.resolve(field, RangeBounds.ofValue(value, zone), context.getNowMillis())
+                    .toQuery(context, field);
+        }
+        return field.getKind() == FieldKind.IP
+                ? matchAddress(field, value.asText())
+                : matchTerm(context, field, field.normalizeTerm(value.asText()));
+    }
+
+    static Query matchTerm(QueryContext context, SearchField field, BytesRef term) {
+        context.recordHighlight(highlight -> highlight.addTerms(field, term::equals));
+        return field.newTermQuery(term);
+    }
+
+    /** Matches one address, or a block in CIDR notation. */
+    private static Query matchAddress(SearchField field, String text) {
+        ValueFormat format = ValueFormat.ofField(field, null, ZoneOffset.UTC);
+        String[] parts = text.split("/", 2);
+        BytesRef first = format.parseAddress(parts[0]);
+        if (parts.length == 1) {
+            return field.newTermQuery(first);
+        }
+        int addressBits = text.contains(":") ? 128 : 32;
+        int hostBits = parts[1].matches("\\d{1,3}") ? addressBits - Integer.parseInt(parts[1]) : -1;
+        if (hostBits < 0) {
+            throw format.createParseError(text, null);
+        }
+        BytesRef last = BytesRef.deepCopyOf(first);
+        for (int bit = 0; bit < hostBits; bit++) {
+            first.bytes[first.length - 1 - bit / 8] &= (byte) ~(1 << (bit % 8));
+            last.bytes[first.length - 1 - bit / 8] |= (byte) (1 << (bit % 8));
+        }
+        return field.newTermRangeQuery(first, last, true, true);
+    }
+
+    static Query createRangeQuery(QueryContext context, String name, RangeBounds bounds) {
+        return bounds.lower() == null && bounds.upper() == null
+                ? createExistsQuery(context, name)
+                : createQuery(context, name, field -> matchRange(context, field, bounds));
+    }
+
+    static Query matchRange(QueryContext context, SearchField field, RangeBounds bounds) {
+        if (field.getKind().isNumeric()) {
+            return NumericRange.resolve(field, bounds, context.getNowMillis()).toQuery(context, field);
+        }
+        // Comparing the digits of a number as text would add false matches to those of its numeric variant.
+        if (bounds.isNumeric()
+                && context.getView().getFieldVariants(field.getName()).size() > 1) {
+            return Queries.NONE;
+        }
+        return field.newTermRangeQuery(
+                encodeBound(field, bounds.lower()),
+                encodeBound(field, bounds.upper()),
+                bounds.includesLower(),
+                bounds.includesUpper());
+    }
+
+    private static @Nullable BytesRef encodeBound(SearchField field, @Nullable JsonNode bound) {
+        if (bound == null) {
+            return null;
+        }
+        return field.getKind() == FieldKind.IP
+                ? ValueFormat.ofField(field, null, ZoneOffset.UTC).parseAddress(bound.asText())
+                : field.normalizeTerm(bound.asText());
+    }
+
+    /** @param compiler receives {@code pattern} after the field's normalizer */
+    static Query createPatternQuery(
+            QueryContext context, String name, String queryType, String pattern, Function<String, Automaton> compiler) {
+        if (name.equals("_index")) {
+            return Operations.run(compiler.apply(pattern), context.getIndex().name()) ? Queries.ALL : Queries.NONE;
+        }
+        if (name.equals("_id")) {
+            throw StoreException.ofIllegalArgument("[" + queryType + "] queries on [_id] are not supported");
+        }
+        return createQuery(
+                context,
+                name,
+                field -> matchPattern(
+                        context,
+                        field,
+                        queryType,
+                        compiler.apply(field.normalizeTerm(pattern).utf8ToString())));
+    }
+
+    static Query matchPattern(QueryContext context, SearchField field, String queryType, Automaton automaton) {
+        if (!isString(field)) {
+            throw new StoreException(
+                    400,
+                    "query_shard_exception",
+                    "Can only use " + queryType + " queries on keyword and text fields - not on [" + field.getName()
+                            + "] which is of type [" + field.getMapping().typeName() + "]");
+        }
+        context.recordHighlight(highlight -> {
+            ByteRunAutomaton matcher = new ByteRunAutomaton(automaton);
+            highlight.addTerms(field, term -> matcher.run(term.bytes, term.offset, term.length));
+        });
+        return field.newAutomatonQuery(automaton);
+    }
+}

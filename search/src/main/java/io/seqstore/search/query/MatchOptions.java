@@ -1,0 +1,32 @@
+package io.seqstore.search.query;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.apache.lucene.search.BooleanClause;
+import org.jspecify.annotations.Nullable;
+
+/** How the terms of an analyzed text are combined. */
+record MatchOptions(
+        boolean isPhrase,
+        int slop,
+        BooleanClause.Occur operator,
+        @Nullable String minimumShouldMatch,
+        Fuzziness fuzziness,
+        boolean lenient,
+        ZoneId zone) {
+    static MatchOptions parse(JsonFields fields, boolean isPhrase, boolean defaultLenient) {
+        fields.ignoreKeys("auto_generate_synonyms_phrase_query", "max_expansions");
+        return new MatchOptions(
+                isPhrase,
+                fields.getInt("slop", 0, 0),
+                parseOperator(fields, "operator"),
+                fields.getString("minimum_should_match"),
+                Fuzziness.parse(fields, "0", "prefix_length", "fuzzy_transpositions"),
+                fields.getBoolean("lenient", defaultLenient),
+                ZoneOffset.UTC);
+    }
+
+    static BooleanClause.Occur parseOperator(JsonFields fields, String key) {
+        return fields.getChoice(key, "or", "and").equals("or") ? BooleanClause.Occur.SHOULD : BooleanClause.Occur.MUST;
+    }
+}

@@ -1,0 +1,73 @@
+package io.seqstore.search.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.search.index.SearchField;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.apache.lucene.index.DocValuesSkipper;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.NumericUtils;
+
+/** An inclusive range of a numeric field's column values. It is empty if {@code lower} exceeds {@code upper}. */
+record NumericRange(long lower, long upper) {
+    private static final NumericRange EMPTY = new NumericRange(0, -1);
+
+    static NumericRange resolve(SearchField field, RangeBounds bounds, long nowMillis) {
+        ValueFormat format =
+                ValueFormat.ofField(field, field.getKind().isDate() ? bounds.datePattern() : null, bounds.zone());
+        BigDecimal lower = BigDecimal.valueOf(Long.MIN_VALUE);
+        BigDecimal upper = BigDecimal.valueOf(Long.MAX_VALUE);
+        if (bounds.lower() != null) {
+            BigDecimal bound = encodeBound(field, format, bounds.lower(), nowMillis, !bounds.includesLower());
+            lower = lower.max(
+                    bounds.includesLower()
+                            ? bound.setScale(0, RoundingMode.CEILING)
+                            : bound.setScale(0, RoundingMode.FLOOR).add(BigDecimal.ONE));
+        }
+        if (bounds.upper() != null) {
+            BigDecimal bound = encodeBound(field, format, bounds.upper(), nowMillis, bounds.includesUpper());
+            upper = upper.min(
+                    bounds.includesUpper()
+                            ? bound.setScale(0, RoundingMode.FLOOR)
+                            : bound.setScale(0, RoundingMode.CEILING).subtract(BigDecimal.ONE));
+        }
+        return lower.compareTo(upper) > 0 ? EMPTY : new NumericRange(lower.longValue(), upper.longValue());
+    }
+
+    /** The result can lie between two column values, or outside their range. */
+    private static BigDecimal encodeBound(
+            SearchField field, ValueFormat format, JsonNode bound, long nowMillis, boolean roundUp) {
+        String text = bound.asText();
+        return switch (field.getKind()) {
+            case LONG -> format.parseDecimal(text);
+            case DATE, DATE_NANOS -> BigDecimal.valueOf(format.parseDate(text, nowMillis, roundUp));
+            case DOUBLE, FLOAT ->
+                BigDecimal.valueOf(NumericUtils.doubleToSortableLong(
+                        field.getMapping().roundValue(format.parseDecimal(text).doubleValue())));
+            default -> BigDecimal.valueOf(format.parseValue(bound, nowMillis).number());
+        };
+    }
+
+    /** Returns a query that matches nothing if no segment overlaps the range, so that the shard can be skipped. */
+    Query toQuery(QueryContext context, SearchField field) {
+        if (lower > upper) {
+            return Queries.NONE;
+        }
+        Query query = field.newLongRangeQuery(lower, upper);
+        try {
+            for (LeafReaderContext segment :
+                    context.getSearcher().getLeafContexts().reversed()) {
+                DocValuesSkipper skipper = field.getSkipper(segment.reader());
+                if (skipper != null && skipper.minValue() <= upper && skipper.maxValue() >= lower) {
+                    return query;
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Queries.NONE;
+    }
+}

@@ -1,0 +1,131 @@
+package io.seqstore.search.query;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.SearchView;
+import io.seqstore.search.mapping.Mapping;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
+
+/** One search on one shard. Not thread-safe. */
+public final class QueryContext {
+    static {
+        IndexSearcher.setMaxClauseCount(Queries.MAX_CLAUSE_COUNT);
+    }
+
+    private final SearchView view;
+    private final IndexMetadata index;
+    private final long nowMillis;
+    private final SearchTask task;
+    private final FieldErrors fieldErrors;
+    private AtomicInteger clauseCount = new AtomicInteger();
+    private @Nullable HighlightTerms highlightTerms;
+    private @Nullable DocumentBatch scratchBatch;
+
+    public QueryContext(
+            SearchView view, IndexMetadata index, long nowMillis, SearchTask task, FieldErrors fieldErrors) {
+        this.view = view;
+        this.index = index;
+        this.nowMillis = nowMillis;
+        this.task = task;
+        this.fieldErrors = fieldErrors;
+    }
+
+    /** Returns a context in which queries add the terms that they match to {@code terms}. */
+    public QueryContext withHighlightTerms(@Nullable HighlightTerms terms) {
+        QueryContext context = new QueryContext(view, index, nowMillis, task, fieldErrors);
+        context.highlightTerms = terms;
+        context.clauseCount = clauseCount;
+        return context;
+    }
+
+    void recordHighlight(Consumer<HighlightTerms> recorder) {
+        if (highlightTerms != null) {
+            recorder.accept(highlightTerms);
+        }
+    }
+
+    /** Enforces the clause limit while a query is built: a text times a field pattern can expand to millions. */
+    void countClauses(int count) {
+        task.checkActive();
+        if (clauseCount.addAndGet(count) > Queries.MAX_CLAUSE_COUNT) {
+            throw new IndexSearcher.TooManyClauses();
+        }
+    }
+
+    public SearchView getView() {
+        return view;
+    }
+
+    public IndexSearcher getSearcher() {
+        return view.getSearcher();
+    }
+
+    public IndexMetadata getIndex() {
+        return index;
+    }
+
+    public long getNowMillis() {
+        return nowMillis;
+    }
+
+    public SearchTask getTask() {
+        return task;
+    }
+
+    public FieldErrors getFieldErrors() {
+        return fieldErrors;
+    }
+
+    DocumentBatch getScratchBatch() {
+        if (scratchBatch == null) {
+            scratchBatch = new DocumentBatch();
+        }
+        return scratchBatch;
+    }
+
+    /** Returns the fields that match a pattern. A name without a wildcard is returned even if it is unmapped. */
+    public List<String> expandFieldPattern(String pattern) {
+        return Wildcards.isPattern(pattern)
+                ? view.getCatalog().getFieldNames().stream()
+                        .filter(name -> Wildcards.matches(pattern, name))
+                        .toList()
+                : List.of(pattern);
+    }
+
+    /** Throws {@code error} for an explicitly mapped field. For a dynamic one, see {@link FieldErrors}. */
+    void reportTypeError(SearchField field, String use, StoreException error) {
+        Mapping mapping = view.getCatalog().getMapping();
+        if (mapping.getField(field.getName()) != null || mapping.findEnclosingField(field.getName()) != null) {
+            throw error;
+        }
+        fieldErrors.recordError(use, error);
+    }
+
+    public Weight createWeight(QueryDefinition definition, ScoreMode scoreMode) throws IOException {
+        try {
+            clauseCount.set(0);
+            Query query = definition.toQuery(this);
+            return getSearcher()
+                    .createWeight(
+                            getSearcher().rewrite(scoreMode.needsScores() ? query : new ConstantScoreQuery(query)),
+                            scoreMode,
+                            1);
+        } catch (IndexSearcher.TooManyClauses e) {
+            throw QueryParser.createClauseLimitError(e);
+        } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
+            throw new StoreException(400, "query_shard_exception", "failed to create query: " + e.getMessage(), e);
+        }
+    }
+}

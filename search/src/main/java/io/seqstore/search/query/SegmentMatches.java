@@ -1,0 +1,262 @@
+package io.seqstore.search.query;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BulkScorer;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.DocIdStream;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The live documents of one segment that match a query, without scores. Not thread-safe. */
+public final class SegmentMatches {
+    /** Cancellation is checked between windows of this many document numbers. */
+    private static final int WINDOW_SIZE = 65_536;
+
+    /** Receives a batch, which is valid only during the call. */
+    public interface BatchConsumer {
+        void accept(DocumentBatch batch) throws IOException;
+    }
+
+    private final QueryContext context;
+    private final LeafReaderContext segment;
+    private final Weight weight;
+    private final int maxDocument;
+    private int count;
+    private @Nullable FixedBitSet matchBits;
+
+    public SegmentMatches(QueryContext context, LeafReaderContext segment, Weight weight) throws IOException {
+        this.context = context;
+        this.segment = segment;
+        this.weight = weight;
+        this.maxDocument = segment.reader().maxDoc();
+        this.count = weight.count(segment);
+    }
+
+    public static SegmentMatches ofLiveDocuments(QueryContext context, LeafReaderContext segment) throws IOException {
+        return new SegmentMatches(
+                context, segment, context.createWeight(_ -> Queries.ALL, ScoreMode.COMPLETE_NO_SCORES));
+    }
+
+    public LeafReaderContext getSegment() {
+        return segment;
+    }
+
+    /** Returns the number of matches, or -1 if that is not known without visiting them. */
+    public int getKnownCount() {
+        return count;
+    }
+
+    /** Returns whether every document of the segment is known to be live and to match. */
+    public boolean isWholeSegment() {
+        return count == maxDocument;
+    }
+
+    /** Makes {@link #getKnownCount} exact. */
+    public void computeCount() throws IOException {
+        if (count < 0) {
+            MatchRecorder recorder = new MatchRecorder(null, 0);
+            scoreRange(recorder, 0, maxDocument);
+            count = recorder.matchCount;
+        }
+    }
+
+    /** Runs the query once and keeps the result, for callers that need the count and visit the matches. */
+    public void materialize() throws IOException {
+        if (count != 0 && !isWholeSegment()) {
+            FixedBitSet bits = new FixedBitSet(maxDocument);
+            MatchRecorder recorder = new MatchRecorder(bits, 0);
+            scoreRange(recorder, 0, maxDocument);
+            count = recorder.matchCount;
+            matchBits = bits;
+        }
+    }
+
+    public void forEachBatch(BatchConsumer consumer) throws IOException {
+        count = forEachBatch(0, maxDocument, consumer);
+    }
+
+    /** Visits the matches from {@code start} to {@code end}, exclusive, and returns their number. */
+    public int forEachBatch(int start, int end, BatchConsumer consumer) throws IOException {
+        if (count == 0) {
+            return 0;
+        }
+        BatchCollector collector = new BatchCollector(consumer);
+        if (isWholeSegment()) {
+            collector.collectRange(start, end);
+        } else if (matchBits != null) {
+            collector.collectBits(matchBits, 0, start, end);
+        } else {
+            scoreRange(collector, start, end);
+        }
+        collector.flushBatch();
+        return collector.flushedCount;
+    }
+
+    /** As {@link #forEachBatch}, but the batch with the highest document numbers comes first. */
+    public int forEachBatchInReverse(int start, int end, BatchConsumer consumer) throws IOException {
+        FixedBitSet bits = matchBits;
+        int offset = bits == null ? start : 0;
+        if (bits == null && !isWholeSegment()) {
+            bits = new FixedBitSet(end - start);
+            scoreRange(new MatchRecorder(bits, offset), start, end);
+        }
+        BatchCollector collector = new BatchCollector(consumer);
+        for (int batchEnd = end; batchEnd > start; batchEnd -= DocumentBatch.CAPACITY) {
+            int batchStart = Math.max(start, batchEnd - DocumentBatch.CAPACITY);
+            if (bits == null) {
+                collector.collectRange(batchStart, batchEnd);
+            } else {
+                collector.collectBits(bits, offset, batchStart, batchEnd);
+            }
+        }
+        return collector.flushedCount;
+    }
+
+    /** Passes the matches from {@code start} to {@code end}, exclusive, to a Lucene collector. */
+    public void scoreRange(LeafCollector collector, int start, int end) throws IOException {
+        BulkScorer scorer = weight.bulkScorer(segment);
+        int next = start;
+        while (scorer != null && next < end) {
+            context.getTask().checkActive();
+            next = scorer.score(
+                    collector, segment.reader().getLiveDocs(), next, (int) Math.min(end, (long) next + WINDOW_SIZE));
+        }
+    }
+
+    /** Returns the matches, deleted documents included, for lookups in ascending order. */
+    public Bits toSequentialBits() throws IOException {
+        Scorer scorer = count == 0 ? null : weight.scorer(segment);
+        if (scorer == null) {
+            return new Bits.MatchNoBits(maxDocument);
+        }
+        DocIdSetIterator iterator = scorer.iterator();
+        return new Bits() {
+            @Override
+            public boolean get(int document) {
+                try {
+                    return (iterator.docID() < document ? iterator.advance(document) : iterator.docID()) == document;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+
+            @Override
+            public int length() {
+                return maxDocument;
+            }
+        };
+    }
+
+    /** Counts matches and, if there is a bit set, sets the bit of each document minus {@code offset}. */
+    private final class MatchRecorder implements LeafCollector {
+        private final @Nullable FixedBitSet bits;
+        private final int offset;
+        private int matchCount;
+
+        MatchRecorder(@Nullable FixedBitSet bits, int offset) {
+            this.bits = bits;
+            this.offset = offset;
+        }
+
+        @Override
+        public void setScorer(Scorable scorer) {}
+
+        @Override
+        public void collect(int document) {
+            matchCount++;
+            if (bits != null) {
+                bits.set(document - offset);
+            }
+        }
+
+        @Override
+        public void collectRange(int start, int end) {
+            matchCount += end - start;
+            if (bits != null) {
+                bits.set(start - offset, end - offset);
+            }
+        }
+
+        @Override
+        public void collect(DocIdStream stream) throws IOException {
+            if (bits == null) {
+                matchCount += stream.count();
+                return;
+            }
+            int[] documents = context.getScratchBatch().documents;
+            for (int length = stream.intoArray(documents); length > 0; length = stream.intoArray(documents)) {
+                for (int index = 0; index < length; index++) {
+                    collect(documents[index]);
+                }
+            }
+        }
+    }
+
+    private final class BatchCollector implements LeafCollector {
+        private final DocumentBatch batch = context.getScratchBatch();
+        private final BatchConsumer consumer;
+        private int flushedCount;
+
+        BatchCollector(BatchConsumer consumer) {
+            this.consumer = consumer;
+        }
+
+        @Override
+        public void setScorer(Scorable scorer) {}
+
+        @Override
+        public void collect(int document) throws IOException {
+            batch.documents[batch.count++] = document;
+            if (batch.count == DocumentBatch.CAPACITY) {
+                flushBatch();
+            }
+        }
+
+        @Override
+        public void collectRange(int start, int end) throws IOException {
+            for (int first = start; first < end; first += DocumentBatch.CAPACITY) {
+                flushBatch();
+                batch.count = Math.min(DocumentBatch.CAPACITY, end - first);
+                for (int position = 0; position < batch.count; position++) {
+                    batch.documents[position] = first + position;
+                }
+            }
+            flushBatch();
+        }
+
+        @Override
+        public void collect(DocIdStream stream) throws IOException {
+            do {
+                flushBatch();
+                batch.count = stream.intoArray(batch.documents);
+            } while (batch.count > 0);
+        }
+
+        /** Bit 0 stands for document {@code offset}. */
+        void collectBits(FixedBitSet bits, int offset, int start, int end) throws IOException {
+            int next = start;
+            while (next < end) {
+                batch.count = bits.intoArray(next - offset, end - offset, offset, batch.documents);
+                next = batch.count == 0 ? end : batch.documents[batch.count - 1] + 1;
+                flushBatch();
+            }
+        }
+
+        void flushBatch() throws IOException {
+            if (batch.count > 0) {
+                context.getTask().checkActive();
+                consumer.accept(batch);
+                flushedCount += batch.count;
+                batch.count = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.seqstore.search.query;
+
+import io.seqstore.common.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.lucene.util.automaton.Automata;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+
+/** Compiles prefix, wildcard and regular expression patterns to deterministic automata over code points. */
+public final class TermPatterns {
+    public static final int MAX_PATTERN_LENGTH = 1000;
+
+    private TermPatterns() {}
+
+    /** Escapes the characters that {@link #compileWildcard} interprets. */
+    static String escapeWildcard(String text) {
+        return text.replaceAll("[*?\\\\]", "\\\\$0");
+    }
+
+    /** Validates {@code pattern} and returns a thread-safe compiler that compiles each normalized form of it once. */
+    static Function<String, Automaton> memoizeCompiler(String pattern, Function<String, Automaton> compiler) {
+        Map<String, Automaton> automata = new ConcurrentHashMap<>(Map.of(pattern, compiler.apply(pattern)));
+        return text -> automata.computeIfAbsent(text, compiler);
+    }
+
+    static Automaton compilePrefix(String prefix, boolean ignoreAsciiCase) {
+        return compileWildcard(escapeWildcard(prefix) + "*", ignoreAsciiCase);
+    }
+
+    static Automaton compileWildcard(String pattern, boolean ignoreAsciiCase) {
+        return compile(pattern, () -> {
+            List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
+            int[] codePoints = pattern.codePoints().toArray();
+            for (int index = 0; index < codePoints.length; index++) {
+                boolean isEscape = codePoints[index] == '\\' && index + 1 < codePoints.length;
+                parts.add(
+                        switch (codePoints[index]) {
+                            case '*' -> Automata.makeAnyString();
+                            case '?' -> Automata.makeAnyChar();
+                            default -> matchCharacter(codePoints[isEscape ? ++index : index], ignoreAsciiCase);
+                        });
+            }
+            return Operations.concatenate(parts);
+        });
+    }
+
+    private static Automaton matchCharacter(int codePoint, boolean ignoreAsciiCase) {
+        return ignoreAsciiCase && codePoint < 128 && Character.isLetter(codePoint)
+                ? Automata.makeCharSet(new int[] {Character.toUpperCase(codePoint), Character.toLowerCase(codePoint)})
+                : Automata.makeChar(codePoint);
+    }
+
+    @SuppressWarnings("deprecation") // The complement operator is part of Elasticsearch 8's syntax.
+    static int parseRegexpFlags(String names) {
+        int flags = 0;
+        for (String name : names.toUpperCase(Locale.ROOT).split("\\|")) {
+            flags |= switch (name) {
+                case "ALL", "" -> RegExp.ALL | RegExp.DEPRECATED_COMPLEMENT;
+                case "COMPLEMENT" -> RegExp.DEPRECATED_COMPLEMENT;
+                case "INTERSECTION" -> RegExp.INTERSECTION;
+                case "EMPTY" -> RegExp.EMPTY;
+                case "ANYSTRING" -> RegExp.ANYSTRING;
+                case "INTERVAL" -> RegExp.INTERVAL;
+                case "NONE" -> RegExp.NONE;
+                default -> throw new IllegalArgumentException("unknown flag " + name);
+            };
+        }
+        return flags;
+    }
+
+    public static Automaton compileRegexp(String pattern, int syntaxFlags, boolean ignoreCase) {
+        return compile(
+                pattern,
+                () -> new RegExp(pattern, syntaxFlags, ignoreCase ? RegExp.CASE_INSENSITIVE : 0).toAutomaton());
+    }
+
+    /** Matches the terms within {@code editCount} edits of {@code term} that share its first {@code prefixLength} characters. */
+    static Automaton compileFuzzy(String term, int editCount, int prefixLength, boolean transpositions) {
+        int prefixEnd = term.offsetByCodePoints(0, Math.min(prefixLength, term.codePointCount(0, term.length())));
+        return compile(
+                term,
+                () -> new LevenshteinAutomata(term.substring(prefixEnd), transpositions)
+                        .toAutomaton(editCount, term.substring(0, prefixEnd)));
+    }
+
+    private static Automaton compile(String pattern, Supplier<Automaton> builder) {
+        if (pattern.length() > MAX_PATTERN_LENGTH) {
+            throw StoreException.ofIllegalArgument("a pattern has [" + pattern.length()
+                    + "] characters, which exceeds the limit of [" + MAX_PATTERN_LENGTH + "]");
+        }
+        try {
+            return Operations.determinize(builder.get(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+        } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
+            throw new StoreException(
+                    400, "query_shard_exception", "cannot compile pattern [" + pattern + "]: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.seqstore.search.query;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.seqstore.search.index.SearchField;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code match}, {@code match_phrase} and {@code multi_match} queries. */
+final class TextQueries {
+    private TextQueries() {}
+
+    static QueryDefinition parseMatch(String type, String name, JsonFields fields) {
+        String text = fields.requireString("query");
+        MatchOptions options = MatchOptions.parse(fields, type.equals("match_phrase"), false);
+        Query zeroTermsQuery = parseZeroTermsQuery(fields);
+        return context -> Objects.requireNonNullElse(createMatchQuery(context, name, text, options), zeroTermsQuery);
+    }
+
+    static QueryDefinition parseMultiMatch(JsonFields fields) {
+        String text = fields.requireString("query");
+        String type = fields.getChoice("type", "best_fields", "most_fields", "phrase");
+        FieldPatterns patterns = new FieldPatterns(fields.getStrings("fields"));
+        MatchOptions options = MatchOptions.parse(fields, type.equals("phrase"), patterns.selectsAllFields());
+        float tieBreaker = (float) fields.getDouble("tie_breaker", type.equals("most_fields") ? 1 : 0);
+        Query zeroTermsQuery = parseZeroTermsQuery(fields);
+        return context -> Objects.requireNonNullElse(
+                patterns.combineFields(context, tieBreaker, name -> createMatchQuery(context, name, text, options)),
+                zeroTermsQuery);
+    }
+
+    private static Query parseZeroTermsQuery(JsonFields fields) {
+        return fields.getChoice("zero_terms_query", "none", "all").equals("all") ? Queries.ALL : Queries.NONE;
+    }
+
+    /** Returns null if {@code text} has no terms. */
+    static @Nullable Query createMatchQuery(QueryContext context, String name, String text, MatchOptions options) {
+        if (FieldQueries.isVirtualField(name)) {
+            return FieldQueries.createTermQuery(context, name, TextNode.valueOf(text));
+        }
+        return FieldQueries.combineVariants(
+                context,
+                name,
+                options.lenient(),
+                field -> FieldQueries.isString(field)
+                        ? matchText(context, field, text, options)
+                        : FieldQueries.matchValue(context, field, TextNode.valueOf(text), options.zone()));
+    }
+
+    static List<Token> analyzeQueryText(QueryContext context, SearchField field, String text) {
+        List<Token> tokens = Token.analyzeText(field, text, Queries.MAX_CLAUSE_COUNT + 1);
+        context.countClauses(Math.max(0, tokens.size() - 1));
+        return tokens;
+    }
+
+    private static @Nullable Query matchText(
+            QueryContext context, SearchField field, String text, MatchOptions options) {
+        List<Token> tokens = analyzeQueryText(context, field, text);
+        List<BytesRef> terms = tokens.stream().map(Token::term).toList();
+        if (options.isPhrase() && terms.size() > 1) {
+            int[] positions = tokens.stream().mapToInt(Token::position).toArray();
+            context.recordHighlight(
+                    options.slop() == 0
+                            ? highlight -> highlight.addPhrase(field, terms, positions)
+                            : highlight -> highlight.addTerms(field, terms::contains));
+            return field.newPhraseQuery(terms, positions, options.slop());
+        }
+        List<Query> clauses = terms.stream()
+                .map(term -> options.fuzziness().isExact()
+                        ? FieldQueries.matchTerm(context, field, term)
+                        : FieldQueries.matchPattern(
+                                context, field, "fuzzy", options.fuzziness().compileTerm(term.utf8ToString())))
+                .toList();
+        return clauses.isEmpty()
+                ? null
+                : Queries.applyMinimumShouldMatch(
+                        Queries.combineClauses(clauses, options.operator()), options.minimumShouldMatch());
+    }
+}

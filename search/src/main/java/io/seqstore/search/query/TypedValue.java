@@ -1,0 +1,69 @@
+package io.seqstore.search.query;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.math.BigDecimal;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+
+/**
+ * A sort value or bucket key. Each carries its type because a dynamic field can have another type in each shard: numbers
+ * and dates compare by magnitude and precede booleans, strings and addresses. Use {@link #compareTo} for equality.
+ *
+ * @param number the encoded column value, if the type is not binary
+ */
+public record TypedValue(ValueType type, long number, BytesRef bytes) implements Comparable<TypedValue> {
+    private static final ValueType[] TYPES = ValueType.values();
+    private static final BytesRef NO_BYTES = new BytesRef();
+
+    public static TypedValue ofNumber(ValueType type, long encodedValue) {
+        return new TypedValue(type, encodedValue, NO_BYTES);
+    }
+
+    public static TypedValue ofDouble(ValueType type, double value) {
+        return ofNumber(type, NumericUtils.doubleToSortableLong(value));
+    }
+
+    public static TypedValue ofBytes(ValueType type, BytesRef bytes) {
+        return new TypedValue(type, 0, bytes);
+    }
+
+    public static TypedValue readFrom(WireReader reader) {
+        ValueType type = reader.readEnum(TYPES);
+        return type.isBinary()
+                ? ofBytes(type, new BytesRef(reader.readByteArray()))
+                : ofNumber(type, reader.readLong());
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeEnum(type);
+        if (type.isBinary()) {
+            writer.writeVarInt(bytes.length).writeRawBytes(bytes.bytes, bytes.offset, bytes.length);
+        } else {
+            writer.writeLong(number);
+        }
+    }
+
+    public double toDouble() {
+        return type.toDouble(number);
+    }
+
+    @Override
+    public int compareTo(TypedValue other) {
+        if (type == other.type) {
+            return type.isBinary() ? bytes.compareTo(other.bytes) : Long.compare(number, other.number);
+        }
+        if (type.compareTo(ValueType.BOOLEAN) >= 0 || other.type.compareTo(ValueType.BOOLEAN) >= 0) {
+            return type.compareTo(other.type);
+        }
+        return Double.isFinite(toDouble()) && Double.isFinite(other.toDouble())
+                ? toDecimal().compareTo(other.toDecimal())
+                : Double.compare(toDouble(), other.toDouble());
+    }
+
+    private BigDecimal toDecimal() {
+        return type.isFloatingPoint()
+                ? new BigDecimal(toDouble())
+                : BigDecimal.valueOf(number, type == ValueType.DATE_NANOS ? 6 : 0);
+    }
+}

@@ -1,0 +1,178 @@
+package io.seqstore.search.query;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.DateFormat;
+import io.seqstore.search.mapping.IpAddresses;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between a field's values and their form in requests and responses. Not thread-safe if it has a number pattern. */
+public final class ValueFormat {
+    public static final ValueFormat RAW =
+            new ValueFormat(new FieldFormat(ValueType.DOUBLE, null), null, ZoneOffset.UTC);
+
+    /** The exponent is bounded because rounding a decimal takes time in proportion to it. */
+    private static final Pattern DECIMAL =
+            Pattern.compile("[-+]?(\\d{1,100}(\\.\\d{0,100})?|\\.\\d{1,100})([eE][-+]?\\d{1,3})?");
+
+    private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
+    private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
+    private static final Cache<String, DateFormat> DATE_FORMATS =
+            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+
+    private final ValueType type;
+    private final ZoneId zone;
+    private final DateFormat dateFormat;
+    private final @Nullable DecimalFormat numberFormat;
+
+    /** @param pattern a date or number pattern that replaces the field's own */
+    public ValueFormat(FieldFormat field, @Nullable String pattern, ZoneId zone) {
+        this.type = field.type();
+        this.zone = zone;
+        String datePattern = pattern != null ? pattern : field.datePattern();
+        if (datePattern != null && datePattern.length() > TermPatterns.MAX_PATTERN_LENGTH) {
+            throw StoreException.ofIllegalArgument(
+                    "[format] exceeds the limit of [" + TermPatterns.MAX_PATTERN_LENGTH + "] characters");
+        }
+        this.dateFormat = type.isDate() && datePattern != null
+                ? DATE_FORMATS.get(datePattern, DateFormat::forPattern)
+                : DateFormat.DEFAULT;
+        this.numberFormat = pattern != null && (type == ValueType.LONG || type.isFloatingPoint())
+                ? compileNumberPattern(pattern)
+                : null;
+    }
+
+    public static ValueFormat ofField(SearchField field, @Nullable String pattern, ZoneId zone) {
+        return new ValueFormat(FieldFormat.ofField(field), pattern, zone);
+    }
+
+    private static DecimalFormat compileNumberPattern(String pattern) {
+        try {
+            return new DecimalFormat(pattern, DecimalFormatSymbols.getInstance(Locale.ROOT));
+        } catch (IllegalArgumentException e) {
+            throw new StoreException(
+                    400, "illegal_argument_exception", "invalid number [format] value [" + pattern + "]", e);
+        }
+    }
+
+    public ValueType getType() {
+        return type;
+    }
+
+    /** Returns whether responses show a formatted string beside the numeric value. */
+    public boolean hasTextForm() {
+        return type.isDate() || type == ValueType.BOOLEAN || numberFormat != null;
+    }
+
+    /** Formats the output of {@link ValueType#toDouble}. */
+    public String formatDouble(double value) {
+        boolean isWhole = type.isDate() || type == ValueType.BOOLEAN;
+        return formatValue(
+                isWhole
+                        ? TypedValue.ofNumber(type.isDate() ? ValueType.DATE : type, (long) value)
+                        : TypedValue.ofDouble(ValueType.DOUBLE, value));
+    }
+
+    public String formatValue(TypedValue value) {
+        return switch (value.type()) {
+            case LONG -> numberFormat == null ? Long.toString(value.number()) : numberFormat.format(value.number());
+            case DOUBLE, FLOAT ->
+                numberFormat == null ? Double.toString(value.toDouble()) : numberFormat.format(value.toDouble());
+            case DATE -> dateFormat.format(Instant.ofEpochMilli(value.number()), zone);
+            case DATE_NANOS -> dateFormat.format(Instant.EPOCH.plusNanos(value.number()), zone);
+            case BOOLEAN -> Boolean.toString(value.number() != 0);
+            case STRING -> value.bytes().utf8ToString();
+            case IP -> IpAddresses.formatAddress(value.bytes());
+        };
+    }
+
+    /** Writes booleans as 0 or 1 and dates as milliseconds. */
+    public static void writeRawValue(TypedValue value, JsonGenerator generator) throws IOException {
+        switch (value.type()) {
+            case LONG, DATE, BOOLEAN -> generator.writeNumber(value.number());
+            case DATE_NANOS -> generator.writeNumber((long) value.toDouble());
+            case DOUBLE, FLOAT -> generator.writeNumber(value.toDouble());
+            case STRING, IP -> generator.writeString(RAW.formatValue(value));
+        }
+    }
+
+    /** Throws a status 400 error unless {@code value} fits the type. An integer field drops a fraction. */
+    public TypedValue parseValue(JsonNode value, long nowMillis) {
+        String text = value.asText();
+        return switch (type) {
+            case LONG -> TypedValue.ofNumber(type, clampToLong(parseDecimal(text)));
+            case DOUBLE -> TypedValue.ofDouble(type, parseDecimal(text).doubleValue());
+            case FLOAT -> TypedValue.ofDouble(type, parseDecimal(text).floatValue());
+            case DATE, DATE_NANOS -> TypedValue.ofNumber(type, parseDate(text, nowMillis, false));
+            case BOOLEAN ->
+                switch (text) {
+                    case "true" -> TypedValue.ofNumber(type, 1);
+                    case "false" -> TypedValue.ofNumber(type, 0);
+                    default -> throw createParseError(text, null);
+                };
+            case STRING -> TypedValue.ofBytes(type, new BytesRef(text));
+            case IP -> TypedValue.ofBytes(type, parseAddress(text));
+        };
+    }
+
+    /** Parses a bound of a range or histogram, on the scale of {@link ValueType#toDouble}. */
+    public double parseBound(@Nullable JsonNode bound, long nowMillis, double defaultValue) {
+        if (bound == null || bound.isNumber()) {
+            return bound == null ? defaultValue : bound.asDouble();
+        }
+        return type.isDate()
+                ? parseValue(bound, nowMillis).toDouble()
+                : parseDecimal(bound.asText()).doubleValue();
+    }
+
+    /** Returns the column value; a date outside the type's range saturates. */
+    long parseDate(String text, long nowMillis, boolean roundUp) {
+        Instant instant = DateMath.parseDate(text, dateFormat, zone, nowMillis, roundUp);
+        return type == ValueType.DATE_NANOS
+                ? TimeUnit.NANOSECONDS.convert(Instant.EPOCH.until(instant))
+                : TimeUnit.MILLISECONDS.convert(Instant.EPOCH.until(instant.truncatedTo(ChronoUnit.MILLIS)));
+    }
+
+    BigDecimal parseDecimal(String text) {
+        if (!DECIMAL.matcher(text).matches()) {
+            throw createParseError(text, null);
+        }
+        return new BigDecimal(text);
+    }
+
+    static long clampToLong(BigDecimal value) {
+        return value.max(MIN_LONG).min(MAX_LONG).longValue();
+    }
+
+    BytesRef parseAddress(String text) {
+        try {
+            return IpAddresses.encodeAddress(text);
+        } catch (IllegalArgumentException e) {
+            throw createParseError(text, e);
+        }
+    }
+
+    StoreException createParseError(String text, @Nullable Throwable cause) {
+        return new StoreException(
+                400,
+                "query_shard_exception",
+                "cannot parse [" + text + "] as a value of type [" + type.name().toLowerCase(Locale.ROOT) + "]",
+                cause);
+    }
+}

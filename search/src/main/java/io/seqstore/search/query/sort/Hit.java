@@ -1,0 +1,44 @@
+package io.seqstore.search.query.sort;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.TypedValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A matching document.
+ *
+ * @param shardIndex the index of its shard in the search's list of shards
+ * @param document its Lucene document number in the shard's view
+ * @param score NaN if scores are not computed
+ * @param sortValues one per sort key; null where the document has no value
+ */
+public record Hit(
+        int shardIndex, int document, float score, @Nullable TypedValue[] sortValues) {
+    public static Hit readFrom(WireReader reader) {
+        @Nullable TypedValue[] values = new TypedValue[reader.readVarInt()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = reader.readBoolean() ? TypedValue.readFrom(reader) : null;
+        }
+        return new Hit(reader.readVarInt(), reader.readVarInt(), Float.intBitsToFloat(reader.readInt()), values);
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeVarInt(sortValues.length);
+        for (TypedValue value : sortValues) {
+            writer.writeBoolean(value != null);
+            if (value != null) {
+                value.writeTo(writer);
+            }
+        }
+        writer.writeVarInt(shardIndex).writeVarInt(document).writeInt(Float.floatToRawIntBits(score));
+    }
+
+    public long estimateHeapBytes() {
+        long byteCount = 64;
+        for (TypedValue value : sortValues) {
+            byteCount += value == null ? 0 : 64 + value.bytes().length;
+        }
+        return byteCount;
+    }
+}

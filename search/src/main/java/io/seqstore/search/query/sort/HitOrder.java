@@ -1,0 +1,56 @@
+package io.seqstore.search.query.sort;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.seqstore.common.Json;
+import io.seqstore.search.query.JsonFields;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The total order of a search's hits: by the sort keys, then by shard, then by document number. */
+public record HitOrder(List<SortKey> keys) implements Comparator<Hit> {
+    private static final int MAX_KEY_COUNT = 16;
+
+    public static HitOrder parse(@Nullable JsonNode definition) {
+        List<SortKey> keys = new ArrayList<>();
+        for (JsonNode element : JsonFields.toElements(definition)) {
+            if (element.isObject()) {
+                element.properties().forEach(entry -> keys.add(SortKey.parse(entry.getKey(), entry.getValue())));
+            } else {
+                keys.add(SortKey.parse(
+                        JsonFields.requireScalar("sort", element).asText(), Json.MAPPER.createObjectNode()));
+            }
+        }
+        if (keys.isEmpty()) {
+            return parse(TextNode.valueOf(SortKey.SCORE));
+        }
+        if (keys.size() > MAX_KEY_COUNT) {
+            throw JsonFields.createError(
+                    "[sort] has [" + keys.size() + "] keys, which exceeds the limit of [" + MAX_KEY_COUNT + "]");
+        }
+        return new HitOrder(keys);
+    }
+
+    public boolean usesScores() {
+        return keys.stream().anyMatch(SortKey::isScore);
+    }
+
+    /** Returns whether this is the default order, for which hits show no sort values. */
+    public boolean isByRelevance() {
+        return keys.size() == 1 && keys.getFirst().isScore() && keys.getFirst().descending();
+    }
+
+    @Override
+    public int compare(Hit left, Hit right) {
+        for (int index = 0; index < keys.size(); index++) {
+            int comparison = keys.get(index).compareValues(left.sortValues()[index], right.sortValues()[index]);
+            if (comparison != 0) {
+                return comparison;
+            }
+        }
+        int comparison = Integer.compare(left.shardIndex(), right.shardIndex());
+        return comparison != 0 ? comparison : Integer.compare(left.document(), right.document());
+    }
+}

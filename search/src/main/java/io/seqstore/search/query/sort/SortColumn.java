@@ -1,0 +1,186 @@
+package io.seqstore.search.query.sort;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import org.apache.lucene.index.DocValuesSkipper;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sort key on one shard. Within a segment, each document has a <em>rank</em>: a long that never decreases as its sort
+ * value increases, so most documents are rejected without creating an object. Not thread-safe.
+ */
+public final class SortColumn {
+    final SortKey key;
+    final long[] ranks = new long[DocumentBatch.CAPACITY];
+    private final boolean[] hasValue = new boolean[DocumentBatch.CAPACITY];
+    private final ValueType type;
+    private final ValueFormat format;
+    private final Column column;
+    private final long nowMillis;
+    private final @Nullable TypedValue missingValue;
+    private long missingRank;
+
+    public SortColumn(SortKey key, QueryContext context) {
+        ValueSource source =
+                ValueSource.resolve(context, key.field(), key.isScore() ? ValueType.FLOAT : key.unmappedType());
+        this.key = key;
+        this.type = source.getType();
+        this.format = new ValueFormat(source.getFormat(), key.datePattern(), ZoneOffset.UTC);
+        this.column = new Column(source);
+        this.nowMillis = context.getNowMillis();
+        boolean isMapped = source.getResultFormat() != null;
+        this.missingValue = key.missingValue() == null
+                ? null
+                : isMapped ? format.parseValue(key.missingValue(), nowMillis) : parseSortValue(key.missingValue());
+        if (type.isBinary() && !selectsExtreme()) {
+            throw StoreException.ofIllegalArgument("sort [mode] of [" + key.mode() + "] requires a numeric field, but ["
+                    + key.field() + "] is not one");
+        }
+        if (isMapped || key.allowsUnmapped()) {
+            context.getFieldErrors().recordValidUse("sort by " + key.field());
+        } else if (context.getView().getField(key.field()) == null) {
+            context.getFieldErrors()
+                    .recordError(
+                            "sort by " + key.field(),
+                            new StoreException(
+                                    400,
+                                    "query_shard_exception",
+                                    "No mapping found for [" + key.field() + "] in order to sort on"));
+        }
+    }
+
+    private boolean selectsExtreme() {
+        return key.mode().equals("min") || key.mode().equals("max");
+    }
+
+    void openSegment(LeafReaderContext segment) throws IOException {
+        column.openSegment(segment);
+        missingRank = getRank(missingValue, 0);
+    }
+
+    /** Returns the bounds of the ranks of documents that have a value, if they are known. */
+    @Nullable
+    DocValuesSkipper getSkipper() throws IOException {
+        return key.mode().equals("sum") ? null : column.getSkipper();
+    }
+
+    long getMissingRank() {
+        return missingRank;
+    }
+
+    /** Returns the rank that {@code value} would have in the open segment, or {@code unknownRank} if its type differs. */
+    long getRank(@Nullable TypedValue value, long unknownRank) throws IOException {
+        if (value == null) {
+            return key.missingFirst() == key.descending() ? Long.MAX_VALUE : Long.MIN_VALUE;
+        }
+        if (value.type() != type || (missingValue != null && missingValue.type() != type)) {
+            return unknownRank;
+        }
+        return type.isBinary() ? column.findCeilingOrdinal(value.bytes()) : value.number();
+    }
+
+    void readRanks(DocumentBatch batch) throws IOException {
+        int valueCount = column.readValues(batch);
+        Arrays.fill(hasValue, 0, batch.count, column.isDense());
+        if (column.isDense()) {
+            System.arraycopy(column.values, 0, ranks, 0, batch.count);
+            return;
+        }
+        Arrays.fill(ranks, 0, batch.count, missingRank);
+        int start = 0;
+        for (int end = 1; end <= valueCount; end++) {
+            int position = column.positions[start];
+            if (end == valueCount || column.positions[end] != position) {
+                hasValue[position] = true;
+                ranks[position] = end - start == 1 ? column.values[start] : selectValue(start, end);
+                start = end;
+            }
+        }
+    }
+
+    private long selectValue(int start, int end) {
+        return switch (key.mode()) {
+            case "min" -> column.values[start];
+            case "max" -> column.values[end - 1];
+            case "sum" -> divideSum(start, end, 1);
+            case "avg" -> divideSum(start, end, end - start);
+            default -> divideSum((start + end - 1) / 2, (start + end) / 2 + 1, 2 - (end - start) % 2);
+        };
+    }
+
+    private long divideSum(int start, int end, int divisor) {
+        double result = Arrays.stream(column.values, start, end)
+                        .mapToDouble(value -> type.isFloatingPoint() ? type.toDouble(value) : (double) value)
+                        .sum()
+                / divisor;
+        return type.isFloatingPoint()
+                ? NumericUtils.doubleToSortableLong(type == ValueType.FLOAT ? (float) result : result)
+                : Math.round(result);
+    }
+
+    /** Returns the value of a document of the last batch. */
+    @Nullable
+    TypedValue getValue(int position) throws IOException {
+        if (!hasValue[position]) {
+            return missingValue;
+        }
+        return type.isBinary()
+                ? TypedValue.ofBytes(type, BytesRef.deepCopyOf(column.lookUpOrdinal(ranks[position])))
+                : TypedValue.ofNumber(type, ranks[position]);
+    }
+
+    /** Writes an element of a hit's {@code sort}. An absent number is shown as the extreme at which it sorts. */
+    public void writeSortValue(@Nullable TypedValue value, JsonGenerator generator) throws IOException {
+        if (value == null) {
+            boolean isHighest = key.missingFirst() == key.descending();
+            if (type.isBinary()) {
+                generator.writeNull();
+            } else if (type.isFloatingPoint()) {
+                generator.writeString(isHighest ? "Infinity" : "-Infinity");
+            } else {
+                generator.writeNumber(isHighest ? Long.MAX_VALUE : Long.MIN_VALUE);
+            }
+        } else if (value.type().isDate() && key.datePattern() != null) {
+            generator.writeString(format.formatValue(value));
+        } else if (value.type() == ValueType.DATE_NANOS) {
+            generator.writeNumber(value.number());
+        } else if (value.type() == ValueType.FLOAT) {
+            generator.writeNumber((float) value.toDouble());
+        } else {
+            ValueFormat.writeRawValue(value, generator);
+        }
+    }
+
+    /** Reverses {@link #writeSortValue}, also for a value from a shard in which the field has another type. */
+    @Nullable
+    TypedValue parseSortValue(JsonNode value) {
+        boolean isHighest = key.missingFirst() == key.descending();
+        String text = value.asText();
+        if (value.isNull()
+                || (value.isNumber() && value.asLong() == (isHighest ? Long.MAX_VALUE : Long.MIN_VALUE))
+                || (!type.isBinary() && text.equals(isHighest ? "Infinity" : "-Infinity"))) {
+            return null;
+        }
+        if (value.isNumber() && !type.isFloatingPoint()) {
+            return value.isIntegralNumber()
+                    ? TypedValue.ofNumber(type.isBinary() ? ValueType.LONG : type, value.asLong())
+                    : TypedValue.ofDouble(ValueType.DOUBLE, value.asDouble());
+        }
+        return format.parseValue(JsonFields.requireScalar("search_after", value), nowMillis);
+    }
+}

@@ -1,0 +1,76 @@
+package io.seqstore.search.query.sort;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueType;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One element of {@code sort}.
+ *
+ * @param missingValue replaces an absent value; if null, such documents are first or last
+ * @param mode selects one of a document's values: min, max, sum, avg or median
+ * @param allowsUnmapped whether the search succeeds although no shard has the field
+ */
+public record SortKey(
+        String field,
+        boolean descending,
+        boolean missingFirst,
+        @Nullable JsonNode missingValue,
+        String mode,
+        boolean allowsUnmapped,
+        ValueType unmappedType,
+        @Nullable String datePattern) {
+    static final String SCORE = "_score";
+
+    static SortKey parse(String name, JsonNode definition) {
+        JsonFields fields = new JsonFields(
+                "sort",
+                definition.isObject()
+                        ? definition
+                        : Json.MAPPER.createObjectNode().set("order", definition));
+        if (Set.of("_script", "_geo_distance", "_shard_doc").contains(name)) {
+            throw JsonFields.createError("[sort] does not support [" + name + "]");
+        }
+        boolean isScore = name.equals(SCORE);
+        boolean descending = (isScore
+                        ? fields.getChoice("order", "desc", "asc")
+                        : fields.getChoice("order", "asc", "desc"))
+                .equals("desc");
+        String missing = fields.getString("missing", "_last");
+        String unmappedType = fields.getString("unmapped_type", "");
+        // The sequence number is the indexing order, and is the same on every copy.
+        SortKey key = new SortKey(
+                name.equals("_doc") ? "_seq_no" : name,
+                descending,
+                missing.equals("_first"),
+                missing.equals("_first") || missing.equals("_last") ? null : fields.getScalar("missing"),
+                fields.getChoice(
+                        "mode", descending ? "max" : "min", descending ? "min" : "max", "sum", "avg", "median"),
+                isScore || !unmappedType.isEmpty(),
+                switch (unmappedType) {
+                    case "keyword", "" -> ValueType.STRING;
+                    case "ip" -> ValueType.IP;
+                    case "double", "float", "half_float" -> ValueType.DOUBLE;
+                    case "date" -> ValueType.DATE;
+                    default -> ValueType.LONG;
+                },
+                fields.getString("format"));
+        fields.rejectUnreadKeys();
+        return key;
+    }
+
+    public boolean isScore() {
+        return field.equals(SCORE);
+    }
+
+    int compareValues(@Nullable TypedValue left, @Nullable TypedValue right) {
+        if (left == null || right == null) {
+            return Boolean.compare(left == null, right == null) * (missingFirst ? -1 : 1);
+        }
+        return descending ? right.compareTo(left) : left.compareTo(right);
+    }
+}

@@ -1,0 +1,148 @@
+package io.seqstore.search.query.sort;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The best hits of one shard so far, and the range of first-key ranks that can still join them. Not thread-safe. */
+public final class TopHits {
+    final SortColumn[] columns;
+    private final HitOrder order;
+    private final int capacity;
+    private final int shardIndex;
+    private final PriorityQueue<Hit> queue;
+    private final SearchTask task;
+    private long reservedBytes;
+    private @Nullable Hit after;
+    private @Nullable Hit bottom;
+    private int documentBase;
+    private long minimumRank;
+    private long maximumRank;
+
+    /**
+     * @param after only later hits are collected; {@code searchAfter}, if not empty, replaces it
+     * @param bottom only earlier hits are collected, because other shards already have enough
+     */
+    public TopHits(
+            HitOrder order,
+            int capacity,
+            int shardIndex,
+            QueryContext context,
+            List<JsonNode> searchAfter,
+            @Nullable Hit after,
+            @Nullable Hit bottom) {
+        this.columns =
+                order.keys().stream().map(key -> new SortColumn(key, context)).toArray(SortColumn[]::new);
+        this.order = order;
+        this.capacity = capacity;
+        this.shardIndex = shardIndex;
+        this.queue = new PriorityQueue<>(order.reversed());
+        this.task = context.getTask();
+        this.after = after;
+        this.bottom = bottom;
+        if (!searchAfter.isEmpty()) {
+            @Nullable TypedValue[] values = new TypedValue[columns.length];
+            for (int index = 0; index < values.length; index++) {
+                values[index] = columns[index].parseSortValue(searchAfter.get(index));
+            }
+            this.after = new Hit(Integer.MAX_VALUE, 0, Float.NaN, values);
+        }
+    }
+
+    void openSegment(LeafReaderContext segment) throws IOException {
+        documentBase = segment.docBase;
+        for (SortColumn column : columns) {
+            column.openSegment(segment);
+        }
+        updateRankRange();
+    }
+
+    private void updateRankRange() throws IOException {
+        Hit lowest = columns[0].key.descending() ? bottom : after;
+        Hit highest = columns[0].key.descending() ? after : bottom;
+        minimumRank = lowest == null ? Long.MIN_VALUE : columns[0].getRank(lowest.sortValues()[0], Long.MIN_VALUE);
+        maximumRank = highest == null ? Long.MAX_VALUE : columns[0].getRank(highest.sortValues()[0], Long.MAX_VALUE);
+    }
+
+    /** Returns whether a document of the open segment with a first-key rank in the inclusive range can be collected. */
+    boolean isCompetitive(long lowestRank, long highestRank) {
+        return lowestRank <= maximumRank && highestRank >= minimumRank;
+    }
+
+    /** Returns the score that later documents need, if the first key is the descending score, or else 0. */
+    float getMinimumScore() {
+        if (bottom == null || !columns[0].key.isScore() || !columns[0].key.descending()) {
+            return 0;
+        }
+        return columns.length == 1 && bottom.shardIndex() <= shardIndex ? Math.nextUp(bottom.score()) : bottom.score();
+    }
+
+    /** @param scores one per document, or null if scores are not computed */
+    void collectBatch(DocumentBatch batch, float @Nullable [] scores) throws IOException {
+        SortColumn first = columns[0];
+        if (first.key.isScore()) {
+            for (int position = 0; position < batch.count; position++) {
+                first.ranks[position] = NumericUtils.doubleToSortableLong(requireNonNull(scores)[position]);
+            }
+        } else {
+            first.readRanks(batch);
+        }
+        // Timestamps mostly ascend, so the best documents of a descending sort come last.
+        boolean reversed = first.key.descending() && !first.key.isScore();
+        boolean hasCandidate = false;
+        for (int index = 0; index < batch.count; index++) {
+            int position = reversed ? batch.count - 1 - index : index;
+            if (isCompetitive(first.ranks[position], first.ranks[position])) {
+                for (int keyIndex = 1; !hasCandidate && keyIndex < columns.length; keyIndex++) {
+                    columns[keyIndex].readRanks(batch);
+                }
+                hasCandidate = true;
+                offerHit(createHit(batch, position, scores == null ? Float.NaN : scores[position]));
+            }
+        }
+    }
+
+    private Hit createHit(DocumentBatch batch, int position, float score) throws IOException {
+        @Nullable TypedValue[] values = new TypedValue[columns.length];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = columns[index].key.isScore()
+                    ? TypedValue.ofDouble(ValueType.FLOAT, score)
+                    : columns[index].getValue(position);
+        }
+        return new Hit(shardIndex, documentBase + batch.documents[position], score, values);
+    }
+
+    private void offerHit(Hit hit) throws IOException {
+        if ((after != null && order.compare(hit, after) <= 0) || (bottom != null && order.compare(hit, bottom) >= 0)) {
+            return;
+        }
+        queue.add(hit);
+        if (queue.size() > capacity) {
+            queue.remove();
+        } else if (queue.size() % 64 == 0) {
+            task.reserveBytes(64 * hit.estimateHeapBytes());
+            reservedBytes += 64 * hit.estimateHeapBytes();
+        }
+        if (queue.size() == capacity) {
+            bottom = queue.element();
+            updateRankRange();
+        }
+    }
+
+    /** Returns the hits in no particular order, and releases their heap reservation. */
+    public List<Hit> drainHits() {
+        task.releaseBytes(reservedBytes);
+        return List.copyOf(queue);
+    }
+}

@@ -1,0 +1,132 @@
+package io.seqstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.storage.io.MemoryDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CorruptionTest {
+    @ParameterizedTest
+    @ValueSource(strings = {".seg", ".idx", ".ids", "manifest"})
+    void scrubFailsCopyWithFlippedByte(String suffix) throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(6);
+        test.storage.close();
+        Path path = test.findFiles(suffix).getFirst();
+        // Bytes 8 to 63 of an id run are padding.
+        for (long offset = suffix.equals(".ids") ? 64 : 0;
+                offset < test.disk.openForRead(path).getSize();
+                offset += 3) {
+            MemoryDisk disk = test.disk.copyAfterPowerLoss(test.random);
+            NodeStorage storage = TestStorage.openStorage(disk);
+            List<ShardId> failedShards = new ArrayList<>();
+            storage.setFailureListener((shardId, cause) -> failedShards.add(shardId));
+            StoredCopy copy = storage.getRecoveredCopies().get(TestStorage.SHARD_ID);
+            disk.corruptByte(path, offset);
+
+            assertThatThrownBy(() -> {
+                        test.model.verifyHistory(copy);
+                        copy.scrubFiles(byteCount -> {});
+                    })
+                    .as("offset=%d", offset)
+                    .isInstanceOf(CorruptDataException.class);
+
+            assertThat(failedShards).containsExactly(TestStorage.SHARD_ID);
+            assertThatThrownBy(() -> copy.findVersion("id")).isInstanceOf(StoreException.class);
+            assertThat(TestStorage.openStorage(disk).listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+            assertThat(disk.exists(path)).isTrue();
+        }
+    }
+
+    @Test
+    void flippedByteInSyncedLogIsNeverTakenForTornTail() throws IOException {
+        TestStorage test = new TestStorage(2);
+        test.writeStableBatches(8);
+        List<Path> files = test.findFiles(".wal");
+        assertThat(files).hasSizeGreaterThan(1);
+        test.disk.openForWrite(files.getLast()).sync();
+        TreeMap<Long, Path> filesByPosition = new TreeMap<>();
+        files.forEach(path -> filesByPosition.put(
+                HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, 16), path));
+        for (long position = 0; position < test.storage.getDurablePosition(); position++) {
+            MemoryDisk disk = test.disk.copyAfterPowerLoss(test.random);
+            disk.corruptByte(
+                    filesByPosition.floorEntry(position).getValue(), position - filesByPosition.floorKey(position));
+            assertThat(TestStorage.openStorage(disk).getRecoveredCopies())
+                    .as("position=%d", position)
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void corruptRecordFailsOnlyItsCopyWhichCanBeRebuilt() throws IOException {
+        TestStorage test = new TestStorage(3);
+        ShardId otherShardId = new ShardId(1, 1);
+        new CopyModel()
+                .writeStableBatches(
+                        test.storage,
+                        test.storage.createCopy(otherShardId, CopyModel.createEmptyState()),
+                        1,
+                        test.random);
+        test.writeStableBatches(3);
+        test.disk.corruptByte(test.findFiles(".wal").getFirst(), 60);
+
+        test.restartProcess();
+        assertThat(test.storage.listCorruptCopies()).containsExactly(otherShardId);
+        CopyModel rebuiltModel = new CopyModel();
+        rebuiltModel.writeStableBatches(
+                test.storage, test.storage.createCopy(otherShardId, CopyModel.createEmptyState()), 2, test.random);
+        test.restartAfterPowerLoss();
+
+        test.model.verifyHistory(test.copy);
+        rebuiltModel.verifyHistory(test.storage.getRecoveredCopies().get(otherShardId));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".wal", "control", ".seg", ".idx", ".ids", "manifest"})
+    void missingFileFailsCopyAtStart(String suffix) throws IOException {
+        TestStorage test = new TestStorage(4);
+        test.writeStableBatches(5);
+        test.storage.flushAll();
+        test.writeStableBatches(10);
+        test.disk.deleteRecursively(test.findFiles(suffix).getFirst());
+
+        test.restartProcess();
+
+        assertThat(test.storage.listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+    }
+
+    @Test
+    void failedLogSyncIsNeverRetried() throws IOException {
+        TestStorage test = new TestStorage(5);
+        test.writeStableBatches(1);
+        long durablePosition = test.storage.getDurablePosition();
+        AtomicInteger syncCount = new AtomicInteger();
+        test.disk.setFaultHook((operation, path) -> {
+            if (operation.equals("sync") && syncCount.incrementAndGet() == 1) {
+                throw new IOException("injected EIO");
+            }
+        });
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            test.copy.appendBatch(test.model.generateBatch(test.random));
+            assertThatThrownBy(test.storage::commitLog).hasMessageContaining("injected EIO");
+        }
+
+        assertThat(syncCount).hasValue(1);
+        assertThat(test.storage.getDurablePosition()).isEqualTo(durablePosition);
+    }
+}

@@ -1,0 +1,117 @@
+package io.seqstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.replication.port.SnapshotInstaller;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class FileCopyTest {
+    private static final long NEW_HISTORY_ID = 99;
+
+    private final TestStorage source = new TestStorage(1);
+    private TestStorage target = new TestStorage(2);
+
+    FileCopyTest() throws IOException {
+        source.writeStableBatches(150);
+        source.compactThroughCheckpoint();
+        source.writeStableBatches(20);
+    }
+
+    @Test
+    void installationIsAtomicAtEveryCrashPoint() throws IOException {
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            for (int operationCount = 0;
+                    target.copy.getState().historyId() != NEW_HISTORY_ID || operationCount < 60;
+                    operationCount++) {
+                target = new TestStorage(operationCount);
+                target.writeStableBatches(5);
+                target.copy.flush();
+                target.writeStableBatches(5);
+                SnapshotInstaller installer = transferBytes(snapshot, snapshot.getTotalBytes());
+                AtomicInteger remainingCount = new AtomicInteger(operationCount);
+                target.disk.setFaultHook((operation, path) -> {
+                    if (remainingCount.decrementAndGet() < 0) {
+                        throw new IOException("injected crash");
+                    }
+                });
+                Throwable failure = catchThrowable(() -> installer.commit(NEW_HISTORY_ID));
+                target.restartAfterPowerLoss();
+
+                boolean installed = target.copy.getState().historyId() == NEW_HISTORY_ID;
+                assertThat(installed || (failure != null && remainingCount.get() < 0))
+                        .isTrue();
+                (installed ? source : target).model.verifyHistory(target.copy);
+            }
+        }
+    }
+
+    @Test
+    void resumesFromNewerSnapshotAfterRestart() throws IOException {
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            transferBytes(snapshot, 1000);
+        }
+        target.restartProcess();
+        source.writeStableBatches(5);
+
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
+                    .isGreaterThanOrEqualTo(1000);
+            transferBytes(snapshot, snapshot.getTotalBytes()).commit(NEW_HISTORY_ID);
+        }
+
+        source.model.writeStableBatches(target.storage, target.copy, 10, source.random);
+        target.restartAfterPowerLoss();
+        source.model.verifyHistory(target.copy);
+    }
+
+    @Test
+    void snapshotPinsFilesThatCompactionReplaces() throws IOException {
+        CopyModel expected = source.model.copyModel();
+        int pinnedFileCount;
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            source.writeStableBatches(50);
+            source.compactThroughCheckpoint();
+            transferBytes(snapshot, snapshot.getTotalBytes()).commit(NEW_HISTORY_ID);
+            pinnedFileCount = source.findFiles(".seg").size();
+        }
+        expected.verifyHistory(target.copy);
+        assertThat(source.findFiles(".seg")).hasSizeLessThan(pinnedFileCount);
+    }
+
+    @Test
+    void damagedTransferIsDiscardedAndRepeated() throws IOException {
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            transferBytes(snapshot, 100).writeChunk(new byte[] {1, 2, 3, 4});
+            SnapshotInstaller installer = transferBytes(snapshot, snapshot.getTotalBytes());
+            assertThatThrownBy(() -> installer.commit(NEW_HISTORY_ID)).hasMessageContaining("checksum mismatch");
+            target.model.verifyHistory(target.copy);
+            transferBytes(snapshot, snapshot.getTotalBytes()).commit(NEW_HISTORY_ID);
+        }
+        source.model.verifyHistory(target.copy);
+    }
+
+    @Test
+    void corruptSourceSendsNothing() throws IOException {
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            for (Path path : source.findFiles(".seg")) {
+                source.disk.corruptByte(path, 50);
+            }
+            assertThatThrownBy(() -> snapshot.readChunk(0, 10)).isInstanceOf(CorruptDataException.class);
+        }
+    }
+
+    private SnapshotInstaller transferBytes(FileSnapshot snapshot, long endOffset) throws IOException {
+        SnapshotInstaller installer = target.copy.beginInstall(snapshot.getDescriptor());
+        while (installer.getNextOffset() < endOffset) {
+            installer.writeChunk(snapshot.readChunk(installer.getNextOffset(), 100));
+        }
+        return installer;
+    }
+}

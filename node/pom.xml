@@ -27,8 +27,8 @@
       <artifactId>seqstore-search</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.jctools</groupId>
-      <artifactId>jctools-core</artifactId>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-core</artifactId>
     </dependency>
   </dependencies>
 </project>

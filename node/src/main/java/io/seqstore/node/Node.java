@@ -1,0 +1,224 @@
+package io.seqstore.node;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.controller.ControllerClient;
+import io.seqstore.controller.ControllerServer;
+import io.seqstore.controller.ControllerSettings;
+import io.seqstore.node.admin.AdminService;
+import io.seqstore.node.admin.NodeMetrics;
+import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.indexing.IndexingSettings;
+import io.seqstore.node.read.GetService;
+import io.seqstore.node.shard.DataNodeSettings;
+import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.node.shard.ShardRuntime;
+import io.seqstore.node.write.WriteService;
+import io.seqstore.storage.NodeStorage;
+import io.seqstore.storage.StorageSettings;
+import io.seqstore.storage.io.DirectoryLock;
+import io.seqstore.transport.Transport;
+import io.seqstore.transport.TransportTls;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One cluster member without its HTTP interface: it creates the services and stops them in reverse order. */
+public final class Node implements AutoCloseable {
+    /** The settings of this module and of those below it. */
+    public static final List<Setting<?>> SETTINGS = Stream.of(
+                    NodeSettings.ALL,
+                    ControllerSettings.ALL,
+                    StorageSettings.ALL,
+                    DataNodeSettings.ALL,
+                    IndexingSettings.ALL)
+            .<Setting<?>>flatMap(List::stream)
+            .toList();
+
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final Settings settings;
+    private final Deque<AutoCloseable> resources;
+    private final PrometheusRegistry metricsRegistry = new PrometheusRegistry();
+    private final CompletableFuture<Throwable> fatalFailure = new CompletableFuture<>();
+    private final Transport transport;
+    private final ControllerClient controller;
+    private final ShardRuntime shards;
+    private final IndexingService indexingService;
+    private final WriteService writeService;
+    private final GetService getService;
+    private final AdminService adminService;
+    private volatile boolean joined;
+    private volatile boolean leaving;
+
+    private Node(Settings settings, @Nullable TransportTls tls, Deque<AutoCloseable> resources) throws IOException {
+        this.settings = settings;
+        this.resources = resources;
+        resources.push(DirectoryLock.acquire(settings.get(NodeSettings.PATH_DATA)));
+        transport = Transport.start(settings, tls);
+        resources.push(transport);
+        if (settings.get(NodeSettings.NODE_ROLES).contains("controller")) {
+            ControllerServer server = ControllerServer.start(settings, transport);
+            resources.push(server);
+            stopOnFailure(server.getStartup());
+        }
+        controller = ControllerClient.start(settings, transport);
+        resources.push(controller);
+        controller.getEviction().thenAccept(fatalFailure::complete);
+
+        Peers peers = new Peers(getName(), transport, controller::getMetadata);
+        shards = new ShardRuntime(settings, peers, controller);
+        resources.push(shards);
+        indexingService = new IndexingService(settings, controller::getMetadata);
+        resources.push(indexingService);
+        shards.getLocalCopies().addListener(indexingService);
+        shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
+
+        writeService = new WriteService(peers, shards.getLoops(), shards.getPressureMonitor(), metricsRegistry);
+        controller.addListener((metadata, delta) -> writeService.applyMetadata(metadata));
+        getService = new GetService(peers, shards.getLoops());
+        adminService = new AdminService(
+                peers, shards.getLocalCopies(), indexingService, settings.get(NodeSettings.NODE_PROCESSORS));
+        resources.push(adminService);
+        NodeMetrics.registerMetrics(metricsRegistry, shards, adminService);
+    }
+
+    /** Recovers the data directory and starts the services. The node serves no shard before {@link #joinCluster}. */
+    public static Node start(Settings settings, @Nullable TransportTls tls) throws IOException {
+        Deque<AutoCloseable> resources = new ArrayDeque<>();
+        try {
+            return new Node(settings, tls, resources);
+        } catch (IOException | RuntimeException e) {
+            closeResources(resources);
+            throw e;
+        }
+    }
+
+    /** Registers with the controllers in the background, then opens the assigned copies. */
+    public CompletableFuture<?> joinCluster(Endpoint httpEndpoint) {
+        NodeStorage storage = shards.getStorage();
+        return stopOnFailure(controller
+                .registerNode(httpEndpoint, Long.toHexString(storage.getDiskId()), storage::getDurablePosition)
+                .thenCompose(shards::startHosts)
+                .thenRun(() -> {
+                    joined = true;
+                    LOG.info("node [{}] joined the cluster", getName());
+                }));
+    }
+
+    /** Returns whether {@link #getMetadata} is at least as new as this process. Until then, requests get status 503. */
+    public boolean hasJoined() {
+        return joined;
+    }
+
+    /** Returns whether a load balancer should send requests to this node. */
+    public boolean isReady() {
+        return joined && !leaving;
+    }
+
+    /** Completes with the cause if the node cannot continue, in which case the process must exit. */
+    public CompletableFuture<Throwable> getFatalFailure() {
+        return fatalFailure;
+    }
+
+    /** Blocks while the node hands off its primaries and leaves its in-sync sets. It keeps coordinating requests. */
+    public void leaveCluster() {
+        leaving = true;
+        if (!joined) {
+            return;
+        }
+        long timeoutMillis = settings.get(DataNodeSettings.HANDOFF_TIMEOUT).toMillis();
+        try {
+            shards.handOffCopies()
+                    .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            LOG.warn(
+                    "stopping before the handoff finished, with shutdown.handoff_timeout={}ms: {}",
+                    timeoutMillis,
+                    e.getMessage());
+        }
+    }
+
+    public Settings getSettings() {
+        return settings;
+    }
+
+    public String getName() {
+        return settings.get(NodeSettings.NODE_NAME);
+    }
+
+    public Transport getTransport() {
+        return transport;
+    }
+
+    public ControllerClient getController() {
+        return controller;
+    }
+
+    public ClusterMetadata getMetadata() {
+        return controller.getMetadata();
+    }
+
+    public LocalCopies getLocalCopies() {
+        return shards.getLocalCopies();
+    }
+
+    public IndexingService getIndexingService() {
+        return indexingService;
+    }
+
+    public WriteService getWriteService() {
+        return writeService;
+    }
+
+    public GetService getGetService() {
+        return getService;
+    }
+
+    public AdminService getAdminService() {
+        return adminService;
+    }
+
+    public PrometheusRegistry getMetricsRegistry() {
+        return metricsRegistry;
+    }
+
+    @Override
+    public synchronized void close() {
+        closeResources(resources);
+    }
+
+    private CompletableFuture<?> stopOnFailure(CompletableFuture<?> step) {
+        return step.whenComplete((result, failure) -> {
+            if (failure != null) {
+                fatalFailure.complete(StoreException.from(failure));
+            }
+        });
+    }
+
+    private static void closeResources(Deque<AutoCloseable> resources) {
+        while (!resources.isEmpty()) {
+            AutoCloseable resource = resources.pop();
+            try {
+                resource.close();
+            } catch (Exception e) {
+                LOG.warn("cannot close {}", resource.getClass().getSimpleName(), e);
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.seqstore.node.admin;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.DerivedIndices;
+import io.seqstore.node.shard.Futures;
+import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.node.shard.MessageTypes;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.transport.Lane;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Flushes or force-merges every copy of some indices, with one request per node. */
+final class CopyMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyMaintenance.class);
+    private static final Duration TIMEOUT = Duration.ofHours(1);
+    private static final long BARRIER_TIMEOUT_MILLIS = 2000;
+
+    /** What to do with each copy. */
+    enum Action {
+        FLUSH,
+        FORCE_MERGE
+    }
+
+    private final Peers peers;
+    private final LocalCopies copies;
+    private final DerivedIndices searchIndices;
+    private final Executor executor;
+
+    CopyMaintenance(Peers peers, LocalCopies copies, DerivedIndices searchIndices, Executor executor) {
+        this.peers = peers;
+        this.copies = copies;
+        this.searchIndices = searchIndices;
+        this.executor = executor;
+        peers.registerHandler(MessageTypes.MAINTENANCE, request -> {
+            Action action = request.readEnum(Action.values());
+            return Futures.collectResults(
+                            request.readList(WireReader::readShardId), shardId -> maintainLocalCopy(shardId, action))
+                    .thenApply(outcomes -> new WireWriter().writeVarInt(Collections.frequency(outcomes, true)));
+        });
+    }
+
+    CompletableFuture<CopyCounts> maintainCopies(
+            Map<String, List<ShardId>> shardsByNode, int totalCopyCount, Action action) {
+        int requestedCount = shardsByNode.values().stream().mapToInt(List::size).sum();
+        return Futures.collectSuccesses(shardsByNode.entrySet(), entry -> {
+                    WireWriter request = new WireWriter()
+                            .writeEnum(action)
+                            .writeCollection(entry.getValue(), (shardId, writer) -> writer.writeShardId(shardId));
+                    return peers.sendRequest(entry.getKey(), Lane.SEARCH, MessageTypes.MAINTENANCE, request, TIMEOUT)
+                            .thenApply(WireReader::readVarInt);
+                })
+                .thenApply(counts -> {
+                    int successCount =
+                            counts.stream().mapToInt(Integer::intValue).sum();
+                    return new CopyCounts(totalCopyCount, successCount, requestedCount - successCount);
+                });
+    }
+
+    /** Returns whether the action succeeded. The barrier makes it cover every acknowledged write on an in-sync copy. */
+    private CompletableFuture<Boolean> maintainLocalCopy(ShardId shardId, Action action) {
+        return copies.passReadBarrier(shardId)
+                .orTimeout(BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(outOfSync -> Operation.NO_SEQ_NO)
+                .thenRunAsync(() -> copies.getCopy(shardId).store().flush(), executor)
+                .thenCompose(ignored -> searchIndices.flushIndex(shardId))
+                .thenCompose(ignored ->
+                        action == Action.FORCE_MERGE ? mergeCopy(shardId) : CompletableFuture.completedFuture(null))
+                .handle((ignored, failure) -> {
+                    if (failure != null) {
+                        LOG.warn(
+                                "{} of shard {} failed: {}",
+                                action,
+                                shardId,
+                                StoreException.from(failure).getReason());
+                    }
+                    return failure == null;
+                });
+    }
+
+    /** Must follow the flush of the search index, whose last commit limits compaction. */
+    private CompletableFuture<Void> mergeCopy(ShardId shardId) {
+        return searchIndices
+                .forceMergeIndex(shardId)
+                .thenRunAsync(
+                        () -> {
+                            try {
+                                copies.getCopy(shardId).store().compact();
+                            } catch (IOException e) {
+                                throw new UncheckedIOException(e);
+                            }
+                        },
+                        executor);
+    }
+}

@@ -1,0 +1,69 @@
+package io.seqstore.node.indexing;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.search.index.OperationSource;
+import io.seqstore.search.mapping.Mapping;
+import io.seqstore.storage.History;
+import io.seqstore.storage.StoredOperation;
+import java.io.Closeable;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Presents a copy's stable history and the current metadata of its index to the search module. */
+record HistorySource(History history, Supplier<IndexMetadata> metadata) implements OperationSource {
+    private static final int READ_BYTES = 256 << 10;
+    private static final int MAX_CACHED_MAPPING_CHARACTERS = 8 << 20;
+
+    /** Keyed by JSON, so that the indices of one template share one parsed mapping. */
+    private static final LoadingCache<String, Mapping> MAPPINGS = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_MAPPING_CHARACTERS)
+            .weigher((String json, Mapping _) -> json.length())
+            .executor(Runnable::run)
+            .build(Mapping::parse);
+
+    @Override
+    public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
+        return history.readOverlappingBatches(fromSeqNo, toSeqNo, READ_BYTES);
+    }
+
+    @Override
+    public long findSeqNo(String id, long maxSeqNo) {
+        long seqNo = history.findLatestSeqNo(id);
+        while (seqNo > maxSeqNo) {
+            StoredOperation newer = history.readOperation(seqNo);
+            seqNo = newer == null ? -1 : newer.operation().previousSeqNo();
+        }
+        return seqNo;
+    }
+
+    @Override
+    public Closeable retainHistory(long seqNo) {
+        return history.acquireLease(seqNo)::close;
+    }
+
+    /** Throws a status 503 error if a batch arrived before the metadata with its mapping version. */
+    @Override
+    public Mapping getMapping(long mappingVersion) {
+        IndexMetadata index = metadata.get();
+        if (mappingVersion > index.getMappingVersion()) {
+            throw StoreException.ofUnavailableShard(
+                    "mappingVersion=" + mappingVersion + " of index [" + index.name() + "] has not reached this node");
+        }
+        return MAPPINGS.get(index.mappings().get((int) mappingVersion));
+    }
+
+    @Override
+    public Mapping getLatestMapping() {
+        return MAPPINGS.get(metadata.get().getMappingJson());
+    }
+
+    @Override
+    public int getFieldLimit() {
+        return metadata.get().settings().get(IndexSettings.TOTAL_FIELDS_LIMIT);
+    }
+}

@@ -1,0 +1,123 @@
+package io.seqstore.node.indexing;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.node.shard.DerivedIndices;
+import io.seqstore.node.shard.LocalCopy;
+import io.seqstore.node.shard.LocalCopyListener;
+import io.seqstore.replication.port.CopyListener.CloseReason;
+import io.seqstore.search.index.SearchView;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
+public final class IndexingService implements LocalCopyListener, DerivedIndices, AutoCloseable {
+    private static final long TICK_MILLIS = 200;
+
+    private final IndexingSettings settings;
+    private final Supplier<ClusterMetadata> metadata;
+    private final IndexingPool pool;
+    private final Map<ShardId, CopyIndexer> indexers = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("indexing-timer").factory());
+    private volatile double backlogRatio;
+
+    public IndexingService(Settings nodeSettings, Supplier<ClusterMetadata> metadata) {
+        this.metadata = metadata;
+        settings = IndexingSettings.from(nodeSettings);
+        pool = new IndexingPool(settings.threadCount());
+        timer.scheduleWithFixedDelay(this::handleTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Returns a view that covers {@code minimumSeqNo}; the caller must close it. The future is already complete if the
+     * operations are indexed, and otherwise completes on an indexing thread. It fails with status 503 if the copy closes.
+     */
+    public CompletableFuture<SearchView> acquireView(ShardId shardId, long minimumSeqNo) {
+        return callIndexer(shardId, indexer -> indexer.acquireView(minimumSeqNo));
+    }
+
+    @Override
+    public CompletableFuture<Void> flushIndex(ShardId shardId) {
+        return callIndexer(shardId, CopyIndexer::flushIndex);
+    }
+
+    @Override
+    public CompletableFuture<Void> forceMergeIndex(ShardId shardId) {
+        return callIndexer(shardId, CopyIndexer::forceMergeIndex);
+    }
+
+    @Override
+    public double getBacklogRatio() {
+        return backlogRatio;
+    }
+
+    @Override
+    public Statistics getStatistics(ShardId shardId) {
+        CopyIndexer indexer = indexers.get(shardId);
+        return indexer == null ? Statistics.EMPTY : indexer.getStatistics();
+    }
+
+    @Override
+    public void onCopyOpened(LocalCopy copy) {
+        closeIndexer(copy.shardId());
+        Path directory = copy.store().getDirectory().resolve("search").resolve(Long.toHexString(copy.historyId()));
+        HistorySource source = new HistorySource(
+                copy.history(), () -> metadata.get().getIndex(copy.shardId().indexId()));
+        indexers.put(copy.shardId(), new CopyIndexer(directory, source, settings, pool));
+    }
+
+    @Override
+    public void onCopyClosed(ShardId shardId, CloseReason reason) {
+        closeIndexer(shardId);
+    }
+
+    @Override
+    public void onGlobalCheckpointAdvanced(ShardId shardId, long globalCheckpoint) {
+        CopyIndexer indexer = indexers.get(shardId);
+        if (indexer != null) {
+            indexer.scheduleWork();
+        }
+    }
+
+    /** Abandons uncommitted work, which the next start repeats from history. */
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        indexers.keySet().forEach(this::closeIndexer);
+        pool.close();
+    }
+
+    private void closeIndexer(ShardId shardId) {
+        CopyIndexer indexer = indexers.remove(shardId);
+        if (indexer != null) {
+            indexer.close();
+        }
+    }
+
+    private void handleTick() {
+        long overdueCount = 0;
+        for (CopyIndexer indexer : indexers.values()) {
+            indexer.scheduleWork();
+            overdueCount += indexer.getOverdueOperationCount();
+        }
+        backlogRatio = (double) overdueCount / settings.backlogLimit();
+    }
+
+    private <T> CompletableFuture<T> callIndexer(ShardId shardId, Function<CopyIndexer, CompletableFuture<T>> call) {
+        CopyIndexer indexer = indexers.get(shardId);
+        return indexer != null
+                ? call.apply(indexer)
+                : CompletableFuture.failedFuture(
+                        StoreException.ofUnavailableShard("this node has no open copy of shard " + shardId));
+    }
+}

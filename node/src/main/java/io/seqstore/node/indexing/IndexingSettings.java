@@ -1,0 +1,40 @@
+package io.seqstore.node.indexing;
+
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.common.settings.Settings;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The node settings of indexing, resolved.
+ *
+ * @param bufferBytes the memory of one indexing thread
+ */
+public record IndexingSettings(int threadCount, long bufferBytes, Duration maxDelay, long backlogLimit) {
+    /** The heap that all indexing threads together may use for segments under construction. */
+    public static final Setting<Long> MEMORY_LIMIT =
+            Setting.ofByteSize("indexing.memory_limit", Runtime.getRuntime().maxMemory() / 5 + "b");
+
+    /** The longest time that an operation stays unindexed, or uncommitted, if no search needs it. */
+    public static final Setting<Duration> MAX_DELAY = Setting.ofDuration("indexing.max_delay", "60s");
+
+    /** The overdue operations, per indexing thread, at which writes are refused. */
+    public static final Setting<Integer> BACKLOG_LIMIT_PER_THREAD =
+            Setting.ofInt("indexing.backlog_limit_per_thread", 500_000, 1, Integer.MAX_VALUE);
+
+    public static final List<Setting<?>> ALL = List.of(MEMORY_LIMIT, MAX_DELAY, BACKLOG_LIMIT_PER_THREAD);
+
+    private static final long MIN_BUFFER_BYTES = 16 << 20;
+    private static final long MAX_BUFFER_BYTES = 128 << 20;
+
+    static IndexingSettings from(Settings settings) {
+        long memoryBytes = settings.get(MEMORY_LIMIT);
+        int threadCount = Math.clamp(memoryBytes / MIN_BUFFER_BYTES, 1, settings.get(NodeSettings.NODE_PROCESSORS));
+        return new IndexingSettings(
+                threadCount,
+                Math.clamp(memoryBytes / threadCount, 1 << 20, MAX_BUFFER_BYTES),
+                settings.get(MAX_DELAY),
+                (long) threadCount * settings.get(BACKLOG_LIMIT_PER_THREAD));
+    }
+}

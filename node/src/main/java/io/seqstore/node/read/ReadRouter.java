@@ -1,0 +1,71 @@
+package io.seqstore.node.read;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.node.shard.Futures;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.node.shard.ShardLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a read on an in-sync copy, and tries others while the failure is status 503. Thread-safe. */
+public final class ReadRouter {
+    /** Longer than a failover. */
+    private static final long RETRY_TIMEOUT_MILLIS = 10_000;
+
+    private static final long MAX_BACKOFF_MILLIS = 100;
+
+    private final Peers peers;
+
+    public ReadRouter(Peers peers) {
+        this.peers = peers;
+    }
+
+    /** Calls {@code read} with a node name. With a restricting {@code preference}, each allowed copy is tried once. */
+    public <T> CompletableFuture<T> routeRead(
+            ShardId shardId, @Nullable String preference, Function<String, CompletableFuture<T>> read) {
+        return new RoutedRead<>(shardId, CopyPreference.parse(preference, peers.getLocalNodeName()), read)
+                .startAttempt(0);
+    }
+
+    private final class RoutedRead<T> {
+        private final long deadlineMillis = ShardLoop.getMonotonicMillis() + RETRY_TIMEOUT_MILLIS;
+        private final ShardId shardId;
+        private final CopyPreference preference;
+        private final Function<String, CompletableFuture<T>> read;
+
+        RoutedRead(ShardId shardId, CopyPreference preference, Function<String, CompletableFuture<T>> read) {
+            this.shardId = shardId;
+            this.preference = preference;
+            this.read = read;
+        }
+
+        CompletableFuture<T> startAttempt(int attemptNumber) {
+            ClusterMetadata metadata = peers.getMetadata();
+            List<String> nodeNames =
+                    preference.selectNodes(metadata, metadata.getShard(shardId), peers.getLocalNodeName());
+            CompletableFuture<T> attempt = nodeNames.isEmpty()
+                    ? CompletableFuture.failedFuture(new StoreException(
+                            503,
+                            "no_shard_available_action_exception",
+                            "shard " + shardId + " has no in-sync copy on "
+                                    + (preference.isRestricted()
+                                            ? "nodes " + preference.nodePatterns()
+                                            : "a live node")))
+                    : read.apply(nodeNames.get(attemptNumber % nodeNames.size()));
+            return attempt.exceptionallyCompose(failure -> {
+                boolean exhausted = preference.isRestricted()
+                        ? attemptNumber + 1 >= nodeNames.size()
+                        : ShardLoop.getMonotonicMillis() >= deadlineMillis;
+                return exhausted || StoreException.from(failure).getStatus() != 503
+                        ? CompletableFuture.failedFuture(failure)
+                        : Futures.runDelayed(
+                                Math.min(MAX_BACKOFF_MILLIS, 10L * attemptNumber),
+                                () -> startAttempt(attemptNumber + 1));
+            });
+        }
+    }
+}

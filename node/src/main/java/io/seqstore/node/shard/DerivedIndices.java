@@ -1,0 +1,35 @@
+package io.seqstore.node.shard;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.concurrent.CompletableFuture;
+
+/** The search indices of this node's copies, as write admission and administration see them. Thread-safe. */
+public interface DerivedIndices {
+    /** The search index of one copy. {@code backlogOperationCount} counts stable operations not yet indexed. */
+    record Statistics(long storeBytes, long backlogOperationCount, int runningMergeCount) {
+        public static final Statistics EMPTY = new Statistics(0, 0, 0);
+
+        public static Statistics readFrom(WireReader reader) {
+            return new Statistics(reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
+        }
+
+        public void writeTo(WireWriter writer) {
+            writer.writeVarLong(storeBytes).writeVarLong(backlogOperationCount).writeVarInt(runningMergeCount);
+        }
+    }
+
+    /**
+     * Returns the node's indexing backlog as a fraction of its bound, without blocking. Writes to every shard with a
+     * copy on this node are delayed from 0.5, and wait and are finally refused from 1.
+     */
+    double getBacklogRatio();
+
+    Statistics getStatistics(ShardId shardId);
+
+    /** Indexes the copy's whole backlog and commits it. */
+    CompletableFuture<Void> flushIndex(ShardId shardId);
+
+    CompletableFuture<Void> forceMergeIndex(ShardId shardId);
+}

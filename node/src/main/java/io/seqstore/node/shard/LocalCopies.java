@@ -1,0 +1,96 @@
+package io.seqstore.node.shard;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.replication.port.CopyListener;
+import io.seqstore.replication.port.CopyListener.CloseReason;
+import io.seqstore.replication.port.CopyState;
+import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.replication.port.CopyStore;
+import io.seqstore.storage.StoredCopy;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The open copies of this node, for everything that reads their history. Thread-safe. */
+public final class LocalCopies {
+    private final String nodeName;
+    private final ShardLoops loops;
+    private final Map<ShardId, LocalCopy> copies = new ConcurrentHashMap<>();
+    private final List<LocalCopyListener> listeners = new CopyOnWriteArrayList<>();
+
+    LocalCopies(String nodeName, ShardLoops loops) {
+        this.nodeName = nodeName;
+        this.loops = loops;
+    }
+
+    /** Adds a listener. One that is added before the node joins the cluster sees every copy open. */
+    public void addListener(LocalCopyListener listener) {
+        listeners.add(listener);
+    }
+
+    public @Nullable LocalCopy findCopy(ShardId shardId) {
+        return copies.get(shardId);
+    }
+
+    /** Throws a status 503 error unless the copy is open. It may be out of sync. */
+    public LocalCopy getCopy(ShardId shardId) {
+        LocalCopy copy = copies.get(shardId);
+        if (copy == null) {
+            throw StoreException.ofUnavailableShard("node [" + nodeName + "] has no open copy of shard " + shardId);
+        }
+        return copy;
+    }
+
+    public Collection<LocalCopy> getCopies() {
+        return Collections.unmodifiableCollection(copies.values());
+    }
+
+    /**
+     * Returns the highest sequence number acknowledged before this call, once the local copy's history covers it. Fails
+     * with status 503 if the copy is absent or out of sync. The future completes on the shard's thread.
+     */
+    public CompletableFuture<Long> passReadBarrier(ShardId shardId) {
+        return loops.getLoop(shardId).callHost((host, callback) -> host.passReadBarrier(shardId, callback));
+    }
+
+    /** Returns the replication state of every local copy, failed ones included. */
+    public CompletableFuture<List<CopyStatus>> getStatuses() {
+        return Futures.collectResults(
+                        loops.getLoops(),
+                        loop -> loop.<List<CopyStatus>>callHost(
+                                (host, callback) -> callback.onSuccess(host.getStatuses())))
+                .thenApply(statuses -> statuses.stream().flatMap(List::stream).toList());
+    }
+
+    /** Returns the port through which the shard hosts maintain this registry. */
+    CopyListener createCopyListener() {
+        return new CopyListener() {
+            @Override
+            public void onCopyOpened(ShardId shardId, CopyStore store, long globalCheckpoint) {
+                CopyState state = store.getState();
+                LocalCopy copy = new LocalCopy(shardId, state.copyId(), state.historyId(), (StoredCopy) store);
+                copies.put(shardId, copy);
+                listeners.forEach(listener -> listener.onCopyOpened(copy));
+            }
+
+            @Override
+            public void onCopyClosed(ShardId shardId, CloseReason reason) {
+                copies.remove(shardId);
+                listeners.forEach(listener -> listener.onCopyClosed(shardId, reason));
+            }
+
+            @Override
+            public void onGlobalCheckpointAdvanced(ShardId shardId, long globalCheckpoint) {
+                for (LocalCopyListener listener : listeners) {
+                    listener.onGlobalCheckpointAdvanced(shardId, globalCheckpoint);
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,13 @@
+package io.seqstore.node.shard;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.storage.History;
+import io.seqstore.storage.StoredCopy;
+
+/** An open copy on this node. Data derived from it is valid for the same {@code copyId} and {@code historyId}. */
+public record LocalCopy(ShardId shardId, long copyId, long historyId, StoredCopy store) {
+    /** Returns the operations at or below the copy's global checkpoint. */
+    public History history() {
+        return store.getHistory();
+    }
+}

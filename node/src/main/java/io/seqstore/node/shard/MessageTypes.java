@@ -1,0 +1,16 @@
+package io.seqstore.node.shard;
+
+/** The transport message types of data nodes. */
+public final class MessageTypes {
+    public static final int REPLICATION = 40;
+    public static final int WRITE = 41;
+    public static final int GET = 42;
+    public static final int PRESSURE = 43;
+    public static final int COPY_STATISTICS = 44;
+    public static final int MAINTENANCE = 45;
+    public static final int HISTORY_BOUNDS = 46;
+    public static final int HISTORY_DIGEST = 47;
+    public static final int OPERATIONS = 48;
+
+    private MessageTypes() {}
+}

@@ -1,0 +1,36 @@
+package io.seqstore.node.shard;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conditions on a node that slow or refuse writes to the shards of its copies.
+ *
+ * @param backlogPercent the indexing backlog as a percentage of its bound
+ * @param floodStageReason the error text while the disk is at its flood-stage watermark
+ */
+public record NodePressure(int backlogPercent, @Nullable String floodStageReason) {
+    public static final NodePressure NONE = new NodePressure(0, null);
+
+    /** Writes are delayed above this backlog. */
+    public static final int DELAY_THRESHOLD_PERCENT = 50;
+
+    static NodePressure readFrom(WireReader reader) {
+        return new NodePressure(reader.readVarInt(), reader.readOptionalString());
+    }
+
+    WireWriter writeTo(WireWriter writer) {
+        return writer.writeVarInt(backlogPercent).writeOptionalString(floodStageReason);
+    }
+
+    boolean affectsWrites() {
+        return backlogPercent > DELAY_THRESHOLD_PERCENT || floodStageReason != null;
+    }
+
+    NodePressure combineWith(NodePressure other) {
+        return new NodePressure(
+                Math.max(backlogPercent, other.backlogPercent),
+                floodStageReason != null ? floodStageReason : other.floodStageReason);
+    }
+}

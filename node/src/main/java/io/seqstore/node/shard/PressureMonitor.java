@@ -1,0 +1,77 @@
+package io.seqstore.node.shard;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.transport.Lane;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link NodePressure} of this node and of its replication peers. Peers report theirs in every replication frame.
+ * Since pressure can stop that traffic, a peer under pressure is also polled. Thread-safe.
+ */
+public final class PressureMonitor {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Peers peers;
+
+    private final Map<String, NodePressure> peerPressures = new ConcurrentHashMap<>();
+    private volatile DoubleSupplier backlogRatio = () -> 0;
+    private volatile @Nullable String floodStageReason;
+
+    PressureMonitor(Peers peers) {
+        this.peers = peers;
+
+        peers.getTransport()
+                .registerHandler(
+                        MessageTypes.PRESSURE,
+                        message -> message.respond(getLocalPressure().writeTo(new WireWriter())));
+    }
+
+    /** Returns the highest pressure among this node and the nodes of the shard's in-sync copies. */
+    public NodePressure getShardPressure(ShardId shardId) {
+        NodePressure pressure = getLocalPressure();
+        ShardMetadata shard =
+                peerPressures.isEmpty() ? null : peers.getMetadata().findShard(shardId);
+        if (shard != null) {
+            for (InSyncCopy copy : shard.inSyncCopies()) {
+                pressure = pressure.combineWith(peerPressures.getOrDefault(copy.nodeName(), NodePressure.NONE));
+            }
+        }
+        return pressure;
+    }
+
+    public NodePressure getLocalPressure() {
+        return new NodePressure((int) (100 * backlogRatio.getAsDouble()), floodStageReason);
+    }
+
+    /** See {@link DerivedIndices#getBacklogRatio}. */
+    public void setBacklogSource(DoubleSupplier source) {
+        backlogRatio = source;
+    }
+
+    void setFloodStageReason(@Nullable String reason) {
+        floodStageReason = reason;
+    }
+
+    void recordPeerPressure(String nodeName, NodePressure pressure) {
+        if (pressure.affectsWrites()) {
+            peerPressures.put(nodeName, pressure);
+        } else if (!peerPressures.isEmpty()) {
+            peerPressures.remove(nodeName);
+        }
+    }
+
+    void pollPeers() {
+        for (String nodeName : peerPressures.keySet()) {
+            peers.sendRequest(nodeName, Lane.DATA, MessageTypes.PRESSURE, new WireWriter(0), POLL_TIMEOUT)
+                    .whenComplete((response, failure) -> recordPeerPressure(
+                            nodeName, failure == null ? NodePressure.readFrom(response) : NodePressure.NONE));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package io.seqstore.node.shard;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.replication.ShardHost;
+import io.seqstore.replication.port.Callback;
+import io.seqstore.replication.port.Outbox;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread's share of the node's shards. Tasks run in passes, and each pass ends with one flush, which coalesces the
+ * acknowledgments, barriers and frames of all its tasks. The queue is bounded by what is admitted upstream.
+ */
+public final class ShardLoop implements Executor {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardLoop.class);
+    private static final long TICK_INTERVAL_MILLIS = 25;
+    private static final int MAX_TASKS_PER_PASS = 1024;
+
+    private final EventExecutor thread;
+    private final CoalescingOutbox outbox;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean passScheduled = new AtomicBoolean();
+    private final List<Runnable> pollers = new CopyOnWriteArrayList<>();
+    private final SourceReader sourceReader = new SourceReader();
+    private @Nullable ShardHost host;
+
+    ShardLoop(EventExecutor thread, CoalescingOutbox outbox) {
+        this.thread = thread;
+        this.outbox = outbox;
+        thread.scheduleWithFixedDelay(
+                () -> execute(this::runTick), TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** The clock of every timeout on a loop. */
+    public static long getMonotonicMillis() {
+        return System.nanoTime() / 1_000_000;
+    }
+
+    /** Runs {@code task} on this loop, never inside this call. After shutdown it is discarded. */
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        schedulePass();
+    }
+
+    public void scheduleTask(Runnable task, long delayMillis) {
+        thread.schedule(() -> execute(task), delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Runs {@code poller} on this loop after every tick and every metadata change. */
+    public void addPoller(Runnable poller) {
+        pollers.add(poller);
+    }
+
+    /** Starts an operation of the host on this loop, where the future also completes. */
+    public <T> CompletableFuture<T> callHost(BiConsumer<ShardHost, Callback<T>> operation) {
+        FutureCallback<T> result = new FutureCallback<>();
+        execute(() -> {
+            try {
+                operation.accept(getHost(), result);
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    /** Only on this loop. Throws a status 503 error unless the node is a member of the cluster. */
+    public ShardHost getHost() {
+        if (host == null) {
+            throw StoreException.ofUnavailableShard("the node is starting or stopping");
+        }
+        return host;
+    }
+
+    /** Only on this loop. */
+    public SourceReader getSourceReader() {
+        return sourceReader;
+    }
+
+    /** Delivers an event, which is discarded if there is no host. */
+    void notifyHost(Consumer<ShardHost> event) {
+        execute(() -> {
+            if (host != null) {
+                event.accept(host);
+            }
+        });
+    }
+
+    Outbox getOutbox() {
+        return outbox;
+    }
+
+    /** Only on this loop. */
+    void setHost(@Nullable ShardHost newHost) {
+        host = newHost;
+    }
+
+    /** Only on this loop. */
+    void applyMetadata(ClusterMetadata metadata) {
+        if (host != null) {
+            host.applyMetadata(metadata);
+        }
+        pollers.forEach(Runnable::run);
+    }
+
+    private void runTick() {
+        if (host != null) {
+            host.tick();
+        }
+        pollers.forEach(Runnable::run);
+    }
+
+    private void schedulePass() {
+        if (!passScheduled.get() && passScheduled.compareAndSet(false, true)) {
+            try {
+                thread.execute(this::runPass);
+            } catch (RejectedExecutionException e) {
+                LOG.debug("discarding tasks: the event loop has stopped");
+            }
+        }
+    }
+
+    private void runPass() {
+        try {
+            Runnable task;
+            for (int taskCount = 0; taskCount < MAX_TASKS_PER_PASS && (task = tasks.poll()) != null; taskCount++) {
+                task.run();
+            }
+            if (host != null) {
+                host.flush();
+            }
+            outbox.flushFrames();
+        } catch (RuntimeException e) {
+            LOG.error("a shard task failed", e);
+        } finally {
+            passScheduled.set(false);
+            if (!tasks.isEmpty()) {
+                schedulePass();
+            }
+        }
+    }
+
+    private static final class FutureCallback<T> extends CompletableFuture<T> implements Callback<T> {
+        @Override
+        public void onSuccess(T result) {
+            complete(result);
+        }
+
+        @Override
+        public void onFailure(StoreException failure) {
+            completeExceptionally(failure);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.seqstore.node.shard;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.replication.ShardHost;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.transport.Disconnection;
+import io.seqstore.transport.InboundMessage;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Assigns shards to loops, which run on the transport's I/O threads, and delivers replication messages. Thread-safe. */
+public final class ShardLoops {
+    private final Peers peers;
+    private final PressureMonitor pressure;
+    private final List<ShardLoop> loops = new ArrayList<>();
+
+    ShardLoops(Peers peers, PressureMonitor pressure) {
+        this.peers = peers;
+        this.pressure = pressure;
+        Transport transport = peers.getTransport();
+        for (EventExecutor thread : transport.getEventLoopGroup()) {
+            loops.add(new ShardLoop(thread, new CoalescingOutbox(peers, pressure)));
+        }
+        transport.registerHandler(MessageTypes.REPLICATION, this::dispatchFrame);
+        transport.addDisconnectListener(this::dispatchDisconnection);
+    }
+
+    public List<ShardLoop> getLoops() {
+        return Collections.unmodifiableList(loops);
+    }
+
+    public ShardLoop getLoop(ShardId shardId) {
+        return loops.get(getLoopIndex(shardId));
+    }
+
+    /** Consecutive shards of an index go to consecutive loops, so one busy index uses all of them. */
+    public int getLoopIndex(ShardId shardId) {
+        return Math.floorMod(shardId.indexId() + shardId.shardNumber(), loops.size());
+    }
+
+    void notifyHosts(Consumer<ShardHost> event) {
+        for (ShardLoop loop : loops) {
+            loop.notifyHost(event);
+        }
+    }
+
+    private void dispatchFrame(InboundMessage frame) {
+        String sender = frame.getSender();
+        WireReader reader = frame.getPayload();
+        pressure.recordPeerPressure(sender, NodePressure.readFrom(reader));
+        while (reader.hasRemaining()) {
+            ShardMessage message = ShardMessage.readFrom(reader);
+            getLoop(message.shardId()).notifyHost(host -> host.onMessage(sender, message));
+        }
+    }
+
+    private void dispatchDisconnection(Disconnection disconnection) {
+        if (disconnection.lane() != Lane.DATA && disconnection.lane() != Lane.RECOVERY) {
+            return;
+        }
+        for (NodeMetadata node : peers.getMetadata().getNodes()) {
+            if (node.transportEndpoint().equals(disconnection.endpoint())) {
+                notifyHosts(host -> host.onPeerDisconnected(node.name()));
+            }
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package io.seqstore.node.shard;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.controller.ControllerClient;
+import io.seqstore.node.write.DocumentUpdater;
+import io.seqstore.replication.ShardHost;
+import io.seqstore.replication.port.BackgroundExecutor;
+import io.seqstore.replication.port.Clock;
+import io.seqstore.replication.port.ControllerPort;
+import io.seqstore.replication.port.HostConfig;
+import io.seqstore.replication.port.HostPorts;
+import io.seqstore.replication.port.ReplicationLimits;
+import io.seqstore.storage.NodeStorage;
+import io.seqstore.storage.StorageConfig;
+import io.seqstore.storage.StorageThreads;
+import io.seqstore.storage.io.LocalDisk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Runs the replication state machines of this node on its event loops, its storage and its controller client. */
+public final class ShardRuntime implements Closeable {
+
+    private static final long MONITOR_INTERVAL_MILLIS = 250;
+    private static final long STOP_TIMEOUT_SECONDS = 10;
+
+    private final Peers peers;
+    private final ControllerClient controller;
+    private final NodeStorage storage;
+    private final StorageThreads storageThreads;
+    private final PressureMonitor pressure;
+    private final ShardLoops loops;
+    private final LocalCopies copies;
+
+    /** Its queue is bounded by the copies, each of which has few file operations pending. */
+    private final ScheduledExecutorService fileExecutor;
+
+    /** Recovers the storage. No copy opens before {@link #startHosts}. */
+    public ShardRuntime(Settings settings, Peers peers, ControllerClient controller) throws IOException {
+        this.peers = peers;
+        this.controller = controller;
+        pressure = new PressureMonitor(peers);
+        loops = new ShardLoops(peers, pressure);
+        copies = new LocalCopies(peers.getLocalNodeName(), loops);
+        FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, pressure);
+        storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
+        storageThreads = StorageThreads.start(
+                storage,
+                position -> loops.notifyHosts(host -> host.onLogDurable(position)),
+                failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),
+                (shardId, failure) -> loops.getLoop(shardId).notifyHost(host -> host.failCopy(shardId, failure)));
+        fileExecutor = Executors.newScheduledThreadPool(
+                Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 2, 8),
+                new DefaultThreadFactory("shard-files", true));
+        fileExecutor.scheduleWithFixedDelay(
+                () -> {
+                    floodStageMonitor.checkDisk();
+                    pressure.pollPeers();
+                },
+                0,
+                MONITOR_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Opens the assigned copies, once the controller has registered this process as {@code incarnation}. */
+    public CompletableFuture<Void> startHosts(long incarnation) {
+        return CompletableFuture.runAsync(this::deleteUnassignedCorruptCopies, fileExecutor)
+                .thenRun(() -> createHosts(incarnation));
+    }
+
+    /** The hosts know only of recovered and assigned copies, so they would never delete these. */
+    private void deleteUnassignedCorruptCopies() {
+        try {
+            for (ShardId shardId : storage.listCorruptCopies()) {
+                ShardMetadata shard = peers.getMetadata().findShard(shardId);
+                if (shard == null || shard.findAssignedCopy(peers.getLocalNodeName()) == null) {
+                    storage.deleteCopy(shardId);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void createHosts(long incarnation) {
+        List<ShardLoop> allLoops = loops.getLoops();
+        ReplicationLimits limits =
+                ReplicationLimits.ofDefaults(Runtime.getRuntime().maxMemory(), allLoops.size());
+        for (ShardLoop loop : allLoops) {
+            HostConfig config = new HostConfig(
+                    peers.getLocalNodeName(),
+                    incarnation,
+                    shardId -> loops.getLoop(shardId).equals(loop),
+                    limits);
+            HostPorts ports = new HostPorts(
+                    storage,
+                    new FileTaskExecutor(fileExecutor, loop),
+                    loop.getOutbox(),
+                    new ControllerAdapter(controller),
+                    new SystemClock(),
+                    new DocumentUpdater(),
+                    copies.createCopyListener());
+            loop.execute(() -> loop.setHost(new ShardHost(config, ports)));
+        }
+        controller.addListener(
+                (metadata, delta) -> allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata))));
+        controller.setWriteCounters(this::collectWriteCounters);
+    }
+
+    /** Has the node marked as stopping. The future completes once its exit stalls no shard that can do without it. */
+    public CompletableFuture<?> handOffCopies() {
+        controller.announceShutdown();
+        return Futures.collectResults(
+                loops.getLoops(),
+                loop -> loop.<Boolean>callHost((host, callback) -> host.beginShutdown(() -> callback.onSuccess(true))));
+    }
+
+    /** {@code listener} receives the duration of each fsync of the WAL, in nanoseconds. */
+    public void setSyncListener(LongConsumer listener) {
+        storageThreads.setSyncListener(listener);
+    }
+
+    public ShardLoops getLoops() {
+        return loops;
+    }
+
+    public LocalCopies getLocalCopies() {
+        return copies;
+    }
+
+    public PressureMonitor getPressureMonitor() {
+        return pressure;
+    }
+
+    public NodeStorage getStorage() {
+        return storage;
+    }
+
+    @Override
+    public void close() throws IOException {
+        Futures.collectResults(loops.getLoops(), loop -> CompletableFuture.runAsync(() -> loop.setHost(null), loop))
+                .completeOnTimeout(List.of(), STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        // An interrupt would close the file channels that the tasks share with the storage.
+        fileExecutor.close();
+        storageThreads.close();
+        storage.close();
+    }
+
+    private Map<ShardId, Long> collectWriteCounters() {
+        ClusterMetadata metadata = peers.getMetadata();
+        Map<ShardId, Long> counters = new HashMap<>();
+        for (LocalCopy copy : copies.getCopies()) {
+            ShardMetadata shard = metadata.findShard(copy.shardId());
+            if (shard != null && peers.getLocalNodeName().equals(shard.primaryNode())) {
+                counters.put(
+                        copy.shardId(),
+                        SequenceNumbers.estimateOperationCount(
+                                copy.history().getStableCheckpoint(), shard.primaryTerm()));
+            }
+        }
+        return counters;
+    }
+
+    private record FileTaskExecutor(Executor fileExecutor, ShardLoop loop) implements BackgroundExecutor {
+        @Override
+        public <T> void execute(Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+            fileExecutor.execute(() -> {
+                try {
+                    T result = task.call();
+                    loop.notifyHost(host -> onSuccess.accept(result));
+                } catch (Exception e) {
+                    loop.notifyHost(host -> onFailure.accept(e));
+                }
+            });
+        }
+    }
+
+    private record ControllerAdapter(ControllerClient client) implements ControllerPort {
+        @Override
+        public void submitInSyncRequest(InSyncRequest request) {
+            client.submitInSyncRequest(request);
+        }
+
+        @Override
+        public void submitCopyReport(CopyReport report) {
+            client.submitCopyReport(report);
+        }
+    }
+
+    private static final class SystemClock implements Clock {
+        @Override
+        public long getMonotonicMillis() {
+            return ShardLoop.getMonotonicMillis();
+        }
+
+        @Override
+        public long getWallClockMillis() {
+            return FaultPoints.getWallClockMillis();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.seqstore.node.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.GeneratedIds;
+import io.seqstore.common.batch.WriteOutcome;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The results of a {@link BulkWrite} by item index, read in place from the shards' columnar results. For an item whose
+ * outcome is {@code FAILED}, only {@link #getFailure} is defined.
+ */
+public final class BulkResults {
+    private final BulkWrite bulk;
+
+    BulkResults(BulkWrite bulk) {
+        this.bulk = bulk;
+    }
+
+    public int getItemCount() {
+        return bulk.getItemCount();
+    }
+
+    public boolean hasFailures() {
+        return !bulk.getFailures().isEmpty()
+                || getResponses().stream()
+                        .anyMatch(response -> response.results().hasFailures());
+    }
+
+    /** Returns the shards on which at least one item succeeded. */
+    public Set<ShardId> getShardIds() {
+        Set<ShardId> shardIds = new HashSet<>();
+        for (int itemIndex = 0; itemIndex < getItemCount(); itemIndex++) {
+            if (getOutcome(itemIndex) != WriteOutcome.FAILED) {
+                shardIds.add(getResponse(itemIndex).shardId());
+            }
+        }
+        return shardIds;
+    }
+
+    public WriteOutcome getOutcome(int itemIndex) {
+        return bulk.getGroup(itemIndex) == null
+                ? WriteOutcome.FAILED
+                : getResponse(itemIndex).results().getOutcome(getResultIndex(itemIndex));
+    }
+
+    public StoreException getFailure(int itemIndex) {
+        StoreException failure = bulk.getFailures().get(itemIndex);
+        return failure != null ? failure : getResponse(itemIndex).results().getFailure(getResultIndex(itemIndex));
+    }
+
+    public long getSeqNo(int itemIndex) {
+        return getResponse(itemIndex).results().getSeqNo(getResultIndex(itemIndex));
+    }
+
+    public long getTerm(int itemIndex) {
+        return getResponse(itemIndex).results().getTerm(getResultIndex(itemIndex));
+    }
+
+    public long getVersion(int itemIndex) {
+        return getResponse(itemIndex).results().getVersion(getResultIndex(itemIndex));
+    }
+
+    /** Returns the size of the shard's in-sync set when the item completed. */
+    public int getInSyncCopyCount(int itemIndex) {
+        return getResponse(itemIndex).inSyncCopyCount();
+    }
+
+    /** Returns the explicit or generated id. */
+    public String getId(int itemIndex) {
+        String id = getGroup(itemIndex).getItem(bulk.getIndexInGroup(itemIndex)).id();
+        return id != null ? id : GeneratedIds.formatId(getResponse(itemIndex).requestId(), getResultIndex(itemIndex));
+    }
+
+    /** Writes the {@link GeneratedIds#ID_LENGTH} characters of the id that was generated for an item without one. */
+    public void writeGeneratedId(int itemIndex, byte[] target, int offset) {
+        GeneratedIds.writeId(getResponse(itemIndex).requestId(), getResultIndex(itemIndex), target, offset);
+    }
+
+    private List<ShardResponse> getResponses() {
+        List<ShardResponse> responses = new ArrayList<>();
+        for (ItemGroup first : bulk.getFirstGroups()) {
+            for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
+                responses.add(group.getResponse());
+            }
+        }
+        return responses;
+    }
+
+    private ItemGroup getGroup(int itemIndex) {
+        return requireNonNull(bulk.getGroup(itemIndex));
+    }
+
+    private ShardResponse getResponse(int itemIndex) {
+        return getGroup(itemIndex).getResponse();
+    }
+
+    private int getResultIndex(int itemIndex) {
+        return getGroup(itemIndex).getFirstResultIndex() + bulk.getIndexInGroup(itemIndex);
+    }
+}

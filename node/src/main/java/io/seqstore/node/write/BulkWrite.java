@@ -1,0 +1,103 @@
+package io.seqstore.node.write;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.ShardRouting;
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.metadata.IndexMetadata;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The items of one client request, grouped by shard as they are added. Not thread-safe. */
+public final class BulkWrite {
+    /** The last group of each shard. The key of generated ids has the shard number {@link ItemGroup#ANY_SHARD}. */
+    private final Map<ShardId, ItemGroup> openGroups = new HashMap<>();
+
+    private final List<ItemGroup> firstGroups = new ArrayList<>();
+    private final Map<Integer, StoreException> failures = new HashMap<>();
+    private ItemGroup[] groups = new ItemGroup[2];
+    private int[] indicesInGroup = new int[2];
+    private @Nullable ItemGroup currentGroup;
+    private int itemCount;
+
+    /**
+     * Adds an item and returns its index. The caller must not modify {@code source} until the write completes.
+     *
+     * @param source a validated JSON object; the update body for an update; empty for a delete
+     */
+    public int addItem(IndexMetadata index, WriteItem item, byte[] source, int offset, int length) {
+        String routingKey = item.routing() != null ? item.routing() : item.id();
+        int shardNumber = routingKey == null
+                ? ItemGroup.ANY_SHARD
+                : ShardRouting.getShardNumber(routingKey, index.getShardCount());
+        ItemGroup group = getOpenGroup(index, shardNumber);
+        int itemIndex = reserveItem();
+        groups[itemIndex] = group;
+        indicesInGroup[itemIndex] = group.addItem(item, source, offset, length);
+        return itemIndex;
+    }
+
+    /** Adds an item that failed validation, so that results keep the request's order, and returns its index. */
+    public int addFailure(StoreException failure) {
+        int itemIndex = reserveItem();
+        failures.put(itemIndex, failure);
+        return itemIndex;
+    }
+
+    public int getItemCount() {
+        return itemCount;
+    }
+
+    /** Returns the first group of each shard; {@link ItemGroup#getSuccessor} leads to the others. */
+    List<ItemGroup> getFirstGroups() {
+        return firstGroups;
+    }
+
+    /** Returns null for an item that failed validation. */
+    @Nullable
+    ItemGroup getGroup(int itemIndex) {
+        return groups[itemIndex];
+    }
+
+    int getIndexInGroup(int itemIndex) {
+        return indicesInGroup[itemIndex];
+    }
+
+    Map<Integer, StoreException> getFailures() {
+        return failures;
+    }
+
+    private int reserveItem() {
+        if (itemCount == groups.length) {
+            groups = Arrays.copyOf(groups, itemCount * (itemCount < 1024 ? 8 : 2));
+            indicesInGroup = Arrays.copyOf(indicesInGroup, groups.length);
+        }
+        return itemCount++;
+    }
+
+    private ItemGroup getOpenGroup(IndexMetadata index, int shardNumber) {
+        ItemGroup group = currentGroup;
+        if (group != null
+                && group.getShardNumber() == shardNumber
+                && group.getIndex().indexId() == index.indexId()
+                && !group.isFull()) {
+            return group;
+        }
+        ShardId key = new ShardId(index.indexId(), shardNumber);
+        group = openGroups.get(key);
+        if (group == null) {
+            group = new ItemGroup(index, shardNumber);
+            firstGroups.add(group);
+            openGroups.put(key, group);
+        } else if (group.isFull()) {
+            group = group.createSuccessor();
+            openGroups.put(key, group);
+        }
+        currentGroup = group;
+        return group;
+    }
+}

@@ -1,0 +1,109 @@
+package io.seqstore.node.write;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.replication.port.UpdateFunction;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Applies update bodies: a partial {@code doc}, {@code upsert}, {@code doc_as_upsert} and {@code detect_noop}. */
+public final class DocumentUpdater implements UpdateFunction {
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+    @Override
+    public byte @Nullable [] applyUpdate(String id, byte @Nullable [] currentSource, byte[] updateBody) {
+        try {
+            JsonNode updated = computeUpdate(id, currentSource, parseObject(updateBody));
+            return updated == null ? null : Json.MAPPER.writeValueAsBytes(updated);
+        } catch (IOException e) {
+            throw new StoreException(400, "x_content_parse_exception", "cannot update [" + id + "]: " + e.getMessage());
+        }
+    }
+
+    private static @Nullable JsonNode computeUpdate(String id, byte @Nullable [] currentSource, ObjectNode body)
+            throws IOException {
+        body.properties().forEach(property -> validateField(property.getKey(), property.getValue()));
+        if (!(body.get("doc") instanceof ObjectNode partialDocument)) {
+            throw new StoreException(
+                    400, "action_request_validation_exception", "Validation Failed: 1: script or doc is missing;");
+        }
+        if (currentSource == null) {
+            JsonNode upsert = body.path("doc_as_upsert").asBoolean(false) ? partialDocument : body.get("upsert");
+            if (upsert == null) {
+                throw new StoreException(404, "document_missing_exception", "[" + id + "]: document missing");
+            }
+            return upsert;
+        }
+        ObjectNode document = parseObject(currentSource);
+        boolean changed = mergeObject(document, partialDocument);
+        return changed || !body.path("detect_noop").asBoolean(true) ? document : null;
+    }
+
+    private static void validateField(String name, JsonNode value) {
+        String problem = switch (name) {
+            case "doc", "upsert" -> value.isObject() ? null : "must be an object";
+            case "doc_as_upsert", "detect_noop" -> value.isBoolean() ? null : "must be true or false";
+            case "_source", "scripted_upsert" -> value.isBoolean() && !value.booleanValue() ? null : "is not supported";
+            default -> "is not supported";
+        };
+        if (problem != null) {
+            throw StoreException.ofIllegalArgument("update field [" + name + "] " + problem);
+        }
+    }
+
+    /** Merges objects recursively and replaces all other values. Returns whether {@code target} changed. */
+    private static boolean mergeObject(ObjectNode target, ObjectNode changes) {
+        boolean changed = false;
+        for (Map.Entry<String, JsonNode> change : changes.properties()) {
+            if (target.get(change.getKey()) instanceof ObjectNode nestedTarget
+                    && change.getValue() instanceof ObjectNode nestedChanges) {
+                changed |= mergeObject(nestedTarget, nestedChanges);
+            } else {
+                changed |= !change.getValue().equals(target.replace(change.getKey(), change.getValue()));
+            }
+        }
+        return changed;
+    }
+
+    private static ObjectNode parseObject(byte[] json) throws IOException {
+        try (JsonParser parser = Json.MAPPER.createParser(json)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                throw new IOException("expected a JSON object");
+            }
+            return (ObjectNode) parseValue(parser);
+        }
+    }
+
+    /** Unlike Jackson's tree parser, keeps each number's text, which determines how the field is indexed. */
+    private static JsonNode parseValue(JsonParser parser) throws IOException {
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                ObjectNode object = NODES.objectNode();
+                for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                    parser.nextToken();
+                    object.set(name, parseValue(parser));
+                }
+                yield object;
+            }
+            case START_ARRAY -> {
+                ArrayNode array = NODES.arrayNode();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    array.add(parseValue(parser));
+                }
+                yield array;
+            }
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> NODES.rawValueNode(new RawValue(parser.getText()));
+            case VALUE_STRING -> NODES.textNode(parser.getText());
+            case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
+            default -> NODES.nullNode();
+        };
+    }
+}

@@ -1,0 +1,111 @@
+package io.seqstore.node.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.IndexMetadata;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Items of one client request that go to one shard together. The sources stay in the caller's arrays until they are
+ * compressed. One thread fills the group, and one later completes it.
+ */
+final class ItemGroup {
+    /** The shard number of items with generated ids and no routing, which any shard can store. */
+    static final int ANY_SHARD = -1;
+
+    static final int MAX_ITEM_COUNT = 8192;
+    static final int TARGET_SOURCE_BYTES = 1 << 20;
+
+    private final IndexMetadata index;
+    private final int shardNumber;
+    private WriteItem[] items = new WriteItem[2];
+    private byte[][] sourceArrays = new byte[2][];
+    private int[] sourceOffsets = new int[2];
+    private int[] sourceLengths = new int[2];
+    private int itemCount;
+    private long sourceBytes;
+    private @Nullable ItemGroup successor;
+    private @Nullable ShardResponse response;
+    private int firstResultIndex;
+
+    ItemGroup(IndexMetadata index, int shardNumber) {
+        this.index = index;
+        this.shardNumber = shardNumber;
+    }
+
+    /** Returns the index of the item in this group. */
+    int addItem(WriteItem item, byte[] source, int offset, int length) {
+        if (itemCount == items.length) {
+            items = Arrays.copyOf(items, itemCount * 8);
+            sourceArrays = Arrays.copyOf(sourceArrays, items.length);
+            sourceOffsets = Arrays.copyOf(sourceOffsets, items.length);
+            sourceLengths = Arrays.copyOf(sourceLengths, items.length);
+        }
+        items[itemCount] = item;
+        sourceArrays[itemCount] = source;
+        sourceOffsets[itemCount] = offset;
+        sourceLengths[itemCount] = length;
+        sourceBytes += length;
+        return itemCount++;
+    }
+
+    boolean isFull() {
+        return itemCount == MAX_ITEM_COUNT || sourceBytes >= TARGET_SOURCE_BYTES;
+    }
+
+    /** Creates the group for the items that follow this group's. */
+    ItemGroup createSuccessor() {
+        successor = new ItemGroup(index, shardNumber);
+        return successor;
+    }
+
+    /** Appends the items to a request that may also hold other groups. */
+    void copyTo(WriteRequest.Builder builder) {
+        firstResultIndex = builder.getItemCount();
+        for (int itemIndex = 0; itemIndex < itemCount; itemIndex++) {
+            builder.addItem(
+                    items[itemIndex], sourceArrays[itemIndex], sourceOffsets[itemIndex], sourceLengths[itemIndex]);
+        }
+    }
+
+    void setResponse(ShardResponse response) {
+        this.response = response;
+    }
+
+    ShardResponse getResponse() {
+        return requireNonNull(response);
+    }
+
+    /** Returns the index of this group's first item in the results of {@link #getResponse}. */
+    int getFirstResultIndex() {
+        return firstResultIndex;
+    }
+
+    @Nullable
+    ItemGroup getSuccessor() {
+        return successor;
+    }
+
+    IndexMetadata getIndex() {
+        return index;
+    }
+
+    int getShardNumber() {
+        return shardNumber;
+    }
+
+    WriteItem getItem(int itemIndex) {
+        return items[itemIndex];
+    }
+
+    int getItemCount() {
+        return itemCount;
+    }
+
+    long getSourceBytes() {
+        return sourceBytes;
+    }
+}

@@ -1,0 +1,68 @@
+package io.seqstore.node.write;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.MessageTypes;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.replication.retry.AttemptResult;
+import io.seqstore.replication.retry.WriteAttempt;
+import io.seqstore.transport.InboundMessage;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.TransportException;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Delivers write attempts to primaries, directly or over the transport, and receives those of other coordinators. */
+final class PrimaryClient {
+    /** Covers a lost message. A closed connection or a new primary ends an attempt sooner. */
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Peers peers;
+    private final WriteAdmission admission;
+
+    PrimaryClient(Peers peers, WriteAdmission admission) {
+        this.peers = peers;
+        this.admission = admission;
+        peers.getTransport().registerHandler(MessageTypes.WRITE, this::handleAttempt);
+    }
+
+    /** {@code onResult} runs once, on any thread. */
+    void sendAttempt(
+            String nodeName,
+            ShardId shardId,
+            WriteRequest request,
+            WriteAttempt attempt,
+            Consumer<AttemptResult> onResult) {
+        if (nodeName.equals(peers.getLocalNodeName())) {
+            admission.submitAttempt(shardId, request, attempt, onResult);
+            return;
+        }
+        WireWriter payload = new WireWriter().writeShardId(shardId);
+        request.writeTo(payload);
+        attempt.writeTo(payload);
+        peers.sendRequest(nodeName, Lane.DATA, MessageTypes.WRITE, payload, ATTEMPT_TIMEOUT)
+                .thenApply(AttemptResult::readFrom)
+                .exceptionally(PrimaryClient::classifyFailure)
+                .thenAccept(onResult);
+    }
+
+    private static AttemptResult classifyFailure(Throwable failure) {
+        StoreException cause = StoreException.from(failure);
+        return cause instanceof TransportException transportFailure && !transportFailure.isPossiblyDelivered()
+                ? new AttemptResult.Rejected(cause)
+                : new AttemptResult.Uncertain(cause);
+    }
+
+    private void handleAttempt(InboundMessage message) {
+        WireReader reader = message.getPayload();
+        admission.submitAttempt(
+                reader.readShardId(), WriteRequest.readFrom(reader), WriteAttempt.readFrom(reader), result -> {
+                    WireWriter response = new WireWriter();
+                    result.writeTo(response);
+                    message.respond(response);
+                });
+    }
+}

@@ -1,0 +1,131 @@
+package io.seqstore.node.write;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.SourceBlocks;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.shard.ShardLoop;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * Turns item groups into shard requests for the shards of one loop. A large group is compressed on the calling thread.
+ * Small groups are merged on the loop: they are sent at the end of its pass, or accumulate while earlier ones are in
+ * flight, so merging adds no latency to an idle shard.
+ */
+final class ShardWriter {
+    private static final int MAX_MERGED_REQUESTS_IN_FLIGHT = 2;
+
+    /** A request gets this long for its first attempt even if the client's timeout is shorter. */
+    private static final long MIN_TIMEOUT_MILLIS = 1000;
+
+    private static final ThreadLocal<RandomGenerator> RANDOM =
+            ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()).split());
+
+    /** Groups with different timeouts are not merged, so that no client's timeout fails another's items. */
+    private record MergeKey(ShardId shardId, long timeoutMillis) {}
+
+    private record WaitingGroup(ItemGroup group, Runnable onComplete) {}
+
+    private final ShardLoop loop;
+    private final ShardRequestRunner runner;
+    private final Map<MergeKey, MergeQueue> mergeQueues = new HashMap<>();
+    private final WriteRequest.Builder mergeBuilder = new WriteRequest.Builder();
+
+    ShardWriter(ShardLoop loop, ShardRequestRunner runner) {
+        this.loop = loop;
+        this.runner = runner;
+        // A stuck request must not hold back later ones for more than a tick.
+        loop.addPoller(() -> List.copyOf(mergeQueues.values()).forEach(MergeQueue::sendGroups));
+    }
+
+    /** Any thread may call this. {@code onComplete} runs on the loop, after the group's response is set. */
+    void writeGroup(ShardId shardId, ShardLoad load, ItemGroup group, long timeoutMillis, Runnable onComplete) {
+        if (group.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
+            loop.execute(() -> mergeQueues
+                    .computeIfAbsent(new MergeKey(shardId, timeoutMillis), key -> new MergeQueue(key, load))
+                    .addGroup(new WaitingGroup(group, onComplete)));
+            return;
+        }
+        WriteRequest.Builder builder = new WriteRequest.Builder();
+        group.copyTo(builder);
+        WriteRequest request = builder.build(generateRequestId(shardId, group.getIndex()));
+        loop.execute(() -> runner.startRequest(shardId, load, request, computeDeadline(timeoutMillis), response -> {
+            group.setResponse(response);
+            onComplete.run();
+        }));
+    }
+
+    private static long computeDeadline(long timeoutMillis) {
+        return ShardLoop.getMonotonicMillis() + Math.max(timeoutMillis, MIN_TIMEOUT_MILLIS);
+    }
+
+    private static RequestId generateRequestId(ShardId shardId, IndexMetadata index) {
+        return RequestId.generate(
+                FaultPoints.getWallClockMillis(), RANDOM.get(), shardId.shardNumber(), index.getShardCount());
+    }
+
+    private final class MergeQueue {
+        private final MergeKey key;
+        private final ShardLoad load;
+        private List<WaitingGroup> waitingGroups = new ArrayList<>();
+        private long waitingBytes;
+        private int waitingItemCount;
+        private int inFlightCount;
+
+        MergeQueue(MergeKey key, ShardLoad load) {
+            this.key = key;
+            this.load = load;
+        }
+
+        void addGroup(WaitingGroup waiting) {
+            waitingGroups.add(waiting);
+            waitingBytes += waiting.group.getSourceBytes();
+            waitingItemCount += waiting.group.getItemCount();
+            if (waitingBytes >= SourceBlocks.TARGET_BLOCK_BYTES || waitingItemCount >= ItemGroup.MAX_ITEM_COUNT) {
+                sendGroups();
+            } else if (waitingGroups.size() == 1 && inFlightCount < MAX_MERGED_REQUESTS_IN_FLIGHT) {
+                loop.execute(this::sendGroups);
+            }
+        }
+
+        void sendGroups() {
+            if (waitingGroups.isEmpty()) {
+                return;
+            }
+            List<WaitingGroup> groups = waitingGroups;
+            waitingGroups = new ArrayList<>();
+            waitingBytes = 0;
+            waitingItemCount = 0;
+            inFlightCount++;
+            groups.forEach(waiting -> waiting.group.copyTo(mergeBuilder));
+            WriteRequest request = mergeBuilder.build(
+                    generateRequestId(key.shardId, groups.getFirst().group.getIndex()));
+            runner.startRequest(
+                    key.shardId,
+                    load,
+                    request,
+                    computeDeadline(key.timeoutMillis),
+                    response -> completeGroups(groups, response));
+        }
+
+        private void completeGroups(List<WaitingGroup> groups, ShardResponse response) {
+            inFlightCount--;
+            sendGroups();
+            if (inFlightCount == 0) {
+                mergeQueues.remove(key, this);
+            }
+            for (WaitingGroup waiting : groups) {
+                waiting.group.setResponse(response);
+                waiting.onComplete.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.seqstore.node.write;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.node.shard.NodePressure;
+import io.seqstore.node.shard.PressureMonitor;
+import io.seqstore.node.shard.ShardLoop;
+import io.seqstore.node.shard.ShardLoops;
+import io.seqstore.replication.ShardHost;
+import io.seqstore.replication.retry.AttemptResult;
+import io.seqstore.replication.retry.WriteAttempt;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** The primary's side of a write: it admits, delays or refuses an attempt before it takes sequence numbers. */
+final class WriteAdmission {
+    private static final int ITEM_OVERHEAD_BYTES = 64;
+    private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+    /** The delay at a full indexing backlog. It grows with the square of the backlog above the delay threshold. */
+    private static final long MAX_DELAY_MILLIS = 400;
+
+    /** An attempt that finds the backlog full after this many delays is refused. */
+    private static final int MAX_DELAY_COUNT = 12;
+
+    private final ShardLoops loops;
+    private final PressureMonitor pressure;
+    private final WriteMetrics metrics;
+    private final long maxAdmittedBytes;
+    private final AtomicLong admittedBytes = new AtomicLong();
+
+    WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
+        this.loops = loops;
+        this.pressure = pressure;
+        this.metrics = metrics;
+        this.maxAdmittedBytes = maxAdmittedBytes;
+    }
+
+    /** Any thread may call this. {@code onResult} runs once, inside this call or on the shard's loop. */
+    void submitAttempt(ShardId shardId, WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> onResult) {
+        long byteCount = REQUEST_OVERHEAD_BYTES
+                + (long) ITEM_OVERHEAD_BYTES * request.getItemCount()
+                + request.getSources().getStoredBytes();
+        // One request may exceed the limit, so that every request that HTTP accepts can succeed.
+        long previousBytes = admittedBytes.getAndAdd(byteCount);
+        Consumer<AttemptResult> releaseAndReply = result -> {
+            admittedBytes.addAndGet(-byteCount);
+            onResult.accept(result);
+        };
+        if (previousBytes >= maxAdmittedBytes) {
+            releaseAndReply.accept(rejectAttempt(
+                    WriteMetrics.Rejection.MEMORY,
+                    StoreException.ofOverload("the primary of shard " + shardId + " has pending_bytes=" + previousBytes
+                            + ", above the limit of " + maxAdmittedBytes + "; retry later")));
+        } else {
+            loops.getLoop(shardId).execute(() -> startAttempt(shardId, request, attempt, releaseAndReply, 0));
+        }
+    }
+
+    private void startAttempt(
+            ShardId shardId,
+            WriteRequest request,
+            WriteAttempt attempt,
+            Consumer<AttemptResult> onResult,
+            int delayCount) {
+        ShardLoop loop = loops.getLoop(shardId);
+        NodePressure shardPressure = pressure.getShardPressure(shardId);
+        int backlogPercent = shardPressure.backlogPercent();
+        long delayMillis = delayCount == 0 || backlogPercent >= 100 ? computeDelayMillis(backlogPercent) : 0;
+        if (shardPressure.floodStageReason() != null) {
+            onResult.accept(rejectAttempt(
+                    WriteMetrics.Rejection.FLOOD_STAGE,
+                    new StoreException(429, "cluster_block_exception", shardPressure.floodStageReason())));
+        } else if (delayMillis == 0) {
+            executeAttempt(loop, shardId, request, attempt, onResult);
+        } else if (delayCount < MAX_DELAY_COUNT) {
+            loop.scheduleTask(() -> startAttempt(shardId, request, attempt, onResult, delayCount + 1), delayMillis);
+        } else {
+            onResult.accept(rejectAttempt(
+                    WriteMetrics.Rejection.INDEXING_BACKLOG,
+                    StoreException.ofOverload("a node of shard " + shardId + " has an indexing backlog of "
+                            + backlogPercent + "% of its limit; retry later")));
+        }
+    }
+
+    private static void executeAttempt(
+            ShardLoop loop,
+            ShardId shardId,
+            WriteRequest request,
+            WriteAttempt attempt,
+            Consumer<AttemptResult> onResult) {
+        ShardHost host;
+        try {
+            host = loop.getHost();
+        } catch (StoreException e) {
+            onResult.accept(new AttemptResult.Rejected(e));
+            return;
+        }
+        host.write(shardId, request, attempt, onResult);
+    }
+
+    private static long computeDelayMillis(int backlogPercent) {
+        double excess = Math.clamp(
+                (backlogPercent - NodePressure.DELAY_THRESHOLD_PERCENT)
+                        / (100.0 - NodePressure.DELAY_THRESHOLD_PERCENT),
+                0,
+                1);
+        return (long) (MAX_DELAY_MILLIS * excess * excess);
+    }
+
+    private AttemptResult rejectAttempt(WriteMetrics.Rejection rejection, StoreException cause) {
+        metrics.recordRejection(rejection);
+        return new AttemptResult.Rejected(cause);
+    }
+}

@@ -1,0 +1,92 @@
+package io.seqstore.node.write;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.node.shard.PressureMonitor;
+import io.seqstore.node.shard.ShardLoop;
+import io.seqstore.node.shard.ShardLoops;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Coordinates document writes. Thread-safe. */
+public final class WriteService {
+    private final Peers peers;
+    private final ShardLoops loops;
+    private final List<ShardWriter> writers;
+    private final Map<Long, ShardSelector> selectorsByIndexId = new ConcurrentHashMap<>();
+
+    public WriteService(Peers peers, ShardLoops loops, PressureMonitor pressure, PrometheusRegistry registry) {
+        this.peers = peers;
+        this.loops = loops;
+        WriteMetrics metrics = new WriteMetrics(registry);
+        PrimaryClient primaries = new PrimaryClient(
+                peers,
+                new WriteAdmission(
+                        loops, pressure, metrics, Runtime.getRuntime().maxMemory() / 16));
+        writers = loops.getLoops().stream()
+                .map(loop -> new ShardWriter(loop, new ShardRequestRunner(loop, peers, primaries, metrics)))
+                .toList();
+    }
+
+    /**
+     * Compresses the items on the calling thread and writes them, each at most once. Failures are reported per item.
+     * The future completes on a shard's thread, so its dependents must not block.
+     *
+     * @param timeout how long each shard request is retried
+     */
+    public CompletableFuture<BulkResults> executeBulk(BulkWrite bulk, Duration timeout) {
+        CompletableFuture<BulkResults> results = new CompletableFuture<>();
+        AtomicInteger remainingCount = new AtomicInteger(1);
+        Runnable countDown = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                results.complete(new BulkResults(bulk));
+            }
+        };
+        for (ItemGroup first : bulk.getFirstGroups()) {
+            if (first.getShardNumber() == ItemGroup.ANY_SHARD) {
+                for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
+                    remainingCount.incrementAndGet();
+                    writeGroup(group, timeout.toMillis(), countDown);
+                }
+            } else {
+                remainingCount.incrementAndGet();
+                writeGroupsInOrder(first, timeout.toMillis(), countDown);
+            }
+        }
+        countDown.run();
+        return results;
+    }
+
+    /** Releases the state of deleted indices. */
+    public void applyMetadata(ClusterMetadata metadata) {
+        selectorsByIndexId.keySet().removeIf(indexId -> metadata.findIndex(indexId) == null);
+    }
+
+    /** Several groups of one shard may name the same document, so each waits for its predecessor. */
+    private void writeGroupsInOrder(ItemGroup group, long timeoutMillis, Runnable onComplete) {
+        ItemGroup successor = group.getSuccessor();
+        writeGroup(
+                group,
+                timeoutMillis,
+                successor == null ? onComplete : () -> writeGroupsInOrder(successor, timeoutMillis, onComplete));
+    }
+
+    private void writeGroup(ItemGroup group, long timeoutMillis, Runnable onComplete) {
+        IndexMetadata index = group.getIndex();
+        ShardSelector selector = selectorsByIndexId.computeIfAbsent(
+                index.indexId(), indexId -> new ShardSelector(peers.getLocalNodeName(), index));
+        int shardNumber = group.getShardNumber() != ItemGroup.ANY_SHARD
+                ? group.getShardNumber()
+                : selector.selectShard(peers.getMetadata(), group.getSourceBytes(), ShardLoop.getMonotonicMillis());
+        ShardId shardId = new ShardId(index.indexId(), shardNumber);
+        writers.get(loops.getLoopIndex(shardId))
+                .writeGroup(shardId, selector.getLoad(shardNumber), group, timeoutMillis, onComplete);
+    }
+}

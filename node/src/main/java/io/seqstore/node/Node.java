@@ -15,6 +15,8 @@ import io.seqstore.node.admin.NodeMetrics;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.indexing.IndexingSettings;
 import io.seqstore.node.read.GetService;
+import io.seqstore.node.search.SearchService;
+import io.seqstore.node.search.SearchSettings;
 import io.seqstore.node.shard.DataNodeSettings;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.Peers;
@@ -45,7 +47,8 @@ public final class Node implements AutoCloseable {
                     ControllerSettings.ALL,
                     StorageSettings.ALL,
                     DataNodeSettings.ALL,
-                    IndexingSettings.ALL)
+                    IndexingSettings.ALL,
+                    SearchSettings.ALL)
             .<Setting<?>>flatMap(List::stream)
             .toList();
 
@@ -62,6 +65,7 @@ public final class Node implements AutoCloseable {
     private final WriteService writeService;
     private final GetService getService;
     private final AdminService adminService;
+    private final SearchService searchService;
     private volatile boolean joined;
     private volatile boolean leaving;
 
@@ -94,6 +98,10 @@ public final class Node implements AutoCloseable {
         adminService = new AdminService(
                 peers, shards.getLocalCopies(), indexingService, settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(adminService);
+        searchService = new SearchService(
+                settings, transport, controller::getMetadata, shards.getLocalCopies(), indexingService);
+        resources.push(searchService);
+        controller.addListener(searchService::observeMetadata);
         NodeMetrics.registerMetrics(metricsRegistry, shards, adminService);
     }
 
@@ -188,6 +196,10 @@ public final class Node implements AutoCloseable {
 
     public GetService getGetService() {
         return getService;
+    }
+
+    public SearchService getSearchService() {
+        return searchService;
     }
 
     public AdminService getAdminService() {

@@ -14,10 +14,13 @@ import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles prefix, wildcard and regular expression patterns to deterministic automata over code points. */
 public final class TermPatterns {
     public static final int MAX_PATTERN_LENGTH = 1000;
+
+    private static final int MAX_STATE_COUNT = 10_000;
 
     private TermPatterns() {}
 
@@ -78,9 +81,26 @@ public final class TermPatterns {
     }
 
     public static Automaton compileRegexp(String pattern, int syntaxFlags, boolean ignoreCase) {
-        return compile(
-                pattern,
-                () -> new RegExp(pattern, syntaxFlags, ignoreCase ? RegExp.CASE_INSENSITIVE : 0).toAutomaton());
+        return compile(pattern, () -> {
+            RegExp expression = new RegExp(pattern, syntaxFlags, ignoreCase ? RegExp.CASE_INSENSITIVE : 0);
+            if (estimateStateCount(expression) > MAX_STATE_COUNT) {
+                throw new IllegalArgumentException("its repetitions need more than " + MAX_STATE_COUNT + " states");
+            }
+            return expression.toAutomaton();
+        });
+    }
+
+    /** Lucene expands counted repetitions without a limit. */
+    private static double estimateStateCount(@Nullable RegExp expression) {
+        if (expression == null) {
+            return 0;
+        }
+        boolean isCounted =
+                expression.kind == RegExp.Kind.REGEXP_REPEAT_MIN || expression.kind == RegExp.Kind.REGEXP_REPEAT_MINMAX;
+        double stateCount = (expression.s == null ? 1 : expression.s.length() + 1)
+                + estimateStateCount(expression.exp1)
+                + estimateStateCount(expression.exp2);
+        return isCounted ? stateCount * Math.max(1, Math.max(expression.min, expression.max)) : stateCount;
     }
 
     /** Matches the terms within {@code editCount} edits of {@code term} that share its first {@code prefixLength} characters. */

@@ -1,0 +1,273 @@
+package io.seqstore.node.search;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Json;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.ShardRouting;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.execution.QueryResult;
+import io.seqstore.search.execution.SearchSource;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.Hit;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Coordinates one search: the query phase on one copy of each shard, the merge, then the fetch of the hits that remain.
+ * A scroll repeats this on the views of its first page. Methods block, and are not thread-safe.
+ */
+public final class DistributedSearch implements AutoCloseable {
+    private static final int EAGER_FETCH_HIT_COUNT = 3;
+
+    /** The views that a node holds for this search. */
+    private record RemoteContext(String nodeName, long contextId) {}
+
+    private final SearchTransport transport;
+    private final SearchRequest request;
+    private final Preference preference;
+    private final List<ShardTarget> targets = new ArrayList<>();
+    private final long nowMillis = FaultPoints.getWallClockMillis();
+    private final Map<RemoteContext, List<ShardTarget>> openContexts = new HashMap<>();
+    private final List<ShardFailure> failures = new ArrayList<>();
+    private @Nullable Duration scrollKeepAlive;
+    private @Nullable Hit lastHit;
+    private long scrollTotalHits = -1;
+
+    DistributedSearch(SearchTransport transport, SearchRequest request) {
+        this.transport = transport;
+        this.request = request;
+        this.preference = Preference.parse(request.preference(), transport.localNodeName());
+        this.scrollKeepAlive = request.scrollKeepAlive();
+        for (IndexMetadata index : request.indices()) {
+            Set<Integer> routedShards = request.routing().stream()
+                    .map(key -> ShardRouting.getShardNumber(key, index.getShardCount()))
+                    .collect(Collectors.toSet());
+            for (ShardId shardId : index.getShardIds()) {
+                if (preference.includesShard(shardId)
+                        && (routedShards.isEmpty() || routedShards.contains(shardId.shardNumber()))) {
+                    targets.add(new ShardTarget(targets.size(), shardId));
+                }
+            }
+        }
+        if (scrollKeepAlive != null) {
+            request.body().put("track_total_hits", true);
+        }
+    }
+
+    void setScrollKeepAlive(Duration keepAlive) {
+        scrollKeepAlive = keepAlive;
+    }
+
+    /** Returns the result, or the next page of a scroll. After a failed page, the next call repeats it. */
+    public SearchResult executePage(SearchTask task) throws IOException, InterruptedException {
+        SearchSource source = SearchSource.parse(request.body(), nowMillis);
+        validateSource(source);
+        SearchResult result = new SearchResult(source, request.indices(), targets.size(), new QueryResult(source));
+        Page page = new Page(source, result.queryResult, task);
+        if (scrollTotalHits < 0) {
+            page.addTargets(targets);
+        } else {
+            openContexts.forEach((context, contextTargets) -> {
+                if (!contextTargets.isEmpty()) {
+                    page.addContext(context.nodeName, context.contextId, contextTargets);
+                }
+            });
+        }
+        acceptFailures(page.awaitResponses(), source);
+        if (failures.isEmpty()) {
+            result.queryResult.getFieldErrors().throwFirstError();
+        }
+        List<Hit> hits = result.queryResult.getHits();
+        result.renderedHits = page.fetchHits(hits, source.from());
+        result.failures = List.copyOf(failures);
+        if (scrollKeepAlive != null) {
+            scrollTotalHits = scrollTotalHits < 0 ? result.getTotalHits() : scrollTotalHits;
+            result.queryResult.setTotalHits(scrollTotalHits);
+            lastHit = hits.isEmpty() ? lastHit : hits.getLast();
+            request.body().remove(List.of("aggs", "aggregations"));
+        }
+        return result;
+    }
+
+    private void validateSource(SearchSource source) {
+        for (IndexMetadata index : request.indices()) {
+            int limit = index.settings().get(IndexSettings.MAX_RESULT_WINDOW);
+            if (source.getWindowSize() > limit) {
+                throw StoreException.ofIllegalArgument("Result window is too large: [from] + [size] is ["
+                        + source.getWindowSize() + "], which exceeds [index.max_result_window] of [" + limit
+                        + "]; use [search_after] or a scroll");
+            }
+        }
+        if (scrollKeepAlive != null
+                && (source.from() > 0
+                        || source.size() == 0
+                        || !source.searchAfter().isEmpty())) {
+            throw new StoreException(
+                    400,
+                    "action_request_validation_exception",
+                    "a scroll does not support [from], [search_after] or a [size] of 0");
+        }
+    }
+
+    private void acceptFailures(List<ShardFailure> pageFailures, SearchSource source) {
+        boolean allowsPartialResults = Objects.requireNonNullElse(
+                request.allowPartialResults(), source.timeout() != null && scrollKeepAlive == null);
+        for (ShardFailure failure : pageFailures) {
+            if (!allowsPartialResults || (pageFailures.size() == targets.size() && !failure.isTimeout())) {
+                throw failure.error();
+            }
+        }
+        failures.removeIf(earlier ->
+                pageFailures.stream().anyMatch(failure -> failure.target().equals(earlier.target())));
+        failures.addAll(pageFailures);
+    }
+
+    /** Cancels outstanding work and releases the views on all nodes. */
+    @Override
+    public void close() {
+        openContexts.keySet().forEach(context -> transport.releaseContext(context.nodeName, context.contextId));
+        openContexts.clear();
+    }
+
+    /** A node releases the context of a plain search when it has rendered its hits. */
+    private void recordFetchCompletion(RemoteContext context) {
+        if (scrollKeepAlive == null) {
+            openContexts.remove(context);
+        }
+    }
+
+    private final class Page extends ShardFanOut {
+        private final QueryResult queryResult;
+        private final SearchTask task;
+        private final QueryRequest query;
+        private final Map<Integer, RemoteContext> contextsByShard = new HashMap<>();
+        private final Map<RemoteContext, WireReader> renderedHits = new HashMap<>();
+
+        Page(SearchSource source, QueryResult queryResult, SearchTask task) throws IOException {
+            Duration remainingTime = task.getRemainingTime();
+            Duration timeout = Collections.min(
+                    List.of(remainingTime, Objects.requireNonNullElse(source.timeout(), remainingTime)));
+            super(
+                    transport,
+                    task,
+                    SearchMessage.QUERY,
+                    preference,
+                    Objects.equals(request.allowPartialResults(), true),
+                    timeout);
+            this.queryResult = queryResult;
+            this.task = task;
+            ObjectNode body = scrollTotalHits < 0
+                    ? request.body()
+                    : request.body().deepCopy().put("track_total_hits", false);
+            boolean usesOneNode =
+                    targets.size() == 1 || transport.getMetadata().getNodes().size() == 1;
+            this.query = new QueryRequest(
+                    Json.MAPPER.writeValueAsBytes(body),
+                    nowMillis,
+                    lastHit,
+                    scrollKeepAlive != null,
+                    remainingTime.plus(Objects.requireNonNullElse(scrollKeepAlive, Duration.ZERO)),
+                    source.from() > 0 ? 0 : usesOneNode ? source.size() : EAGER_FETCH_HIT_COUNT);
+        }
+
+        @Override
+        void writeRequest(String nodeName, long contextId, WireWriter writer) {
+            task.reserveBytes(query.body().length);
+            openContexts.putIfAbsent(new RemoteContext(nodeName, contextId), List.of());
+            query.writeTo(writer);
+        }
+
+        @Override
+        void readResponse(String nodeName, long contextId, List<ShardTarget> succeededTargets, WireReader reader) {
+            RemoteContext context = new RemoteContext(nodeName, contextId);
+            openContexts.put(context, succeededTargets);
+            succeededTargets.forEach(target -> contextsByShard.put(target.shardIndex(), context));
+            queryResult.mergeFrom(reader, task);
+            if (reader.readBoolean()) {
+                renderedHits.put(context, reader);
+                recordFetchCompletion(context);
+            }
+        }
+
+        private RemoteContext getContext(Hit hit) {
+            return requireNonNull(contextsByShard.get(hit.shardIndex()));
+        }
+
+        /** The merge keeps each node's order, so the hits to fetch are one range of each node's own list. */
+        List<BytesRef> fetchHits(List<Hit> hits, int from) throws InterruptedException {
+            List<Hit> pageHits = hits.subList(Math.min(from, hits.size()), hits.size());
+            Map<RemoteContext, Long> skippedCounts =
+                    hits.stream().limit(from).collect(Collectors.groupingBy(this::getContext, Collectors.counting()));
+            PendingResponses<RemoteContext> pending = new PendingResponses<>(transport, task);
+            pageHits.stream()
+                    .collect(Collectors.groupingBy(this::getContext, Collectors.counting()))
+                    .forEach((context, hitCount) -> {
+                        if (!renderedHits.containsKey(context)) {
+                            WireWriter payload = new WireWriter()
+                                    .writeLong(context.contextId)
+                                    .writeVarLong(task.getRemainingTime().toMillis())
+                                    .writeVarInt(skippedCounts
+                                            .getOrDefault(context, 0L)
+                                            .intValue())
+                                    .writeVarInt(hitCount.intValue());
+                            pending.sendRequest(
+                                    context.nodeName, context, SearchMessage.FETCH, payload, task.getRemainingTime());
+                        }
+                    });
+            while (!pending.isEmpty()) {
+                PendingResponses.Exchange<RemoteContext> exchange = pending.pollResponse();
+                if (exchange != null) {
+                    acceptFetchResponse(exchange);
+                }
+            }
+            List<BytesRef> result = new ArrayList<>(pageHits.size());
+            long totalBytes = 0;
+            for (Hit hit : pageHits) {
+                WireReader reader = requireNonNull(renderedHits.get(getContext(hit)));
+                int length = reader.readVarInt();
+                result.add(new BytesRef(reader.getBuffer(), reader.skipBytes(length), length));
+                totalBytes += length;
+            }
+            task.reserveBytes(2 * totalBytes); // The response's buffer, which grows by doubling.
+            return result;
+        }
+
+        private void acceptFetchResponse(PendingResponses.Exchange<RemoteContext> exchange) {
+            try {
+                renderedHits.put(exchange.request(), exchange.getPayload());
+                recordFetchCompletion(exchange.request());
+            } catch (StoreException error) {
+                boolean isCopyLost = error.getStatus() == 404 || error.getStatus() == 500 || error.getStatus() == 503;
+                throw isCopyLost && scrollTotalHits < 0 ? new FetchFailedException(exchange.nodeName(), error) : error;
+            }
+        }
+    }
+
+    /** A copy was lost between the two phases. The search can start again on the remaining copies. */
+    static final class FetchFailedException extends StoreException {
+        FetchFailedException(String nodeName, StoreException cause) {
+            super(
+                    503,
+                    "search_phase_execution_exception",
+                    "the fetch phase failed on node [" + nodeName + "]: " + cause.getReason(),
+                    cause);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.seqstore.node.search;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.Json;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.Futures;
+import io.seqstore.search.execution.QueryPhase;
+import io.seqstore.search.execution.QueryResult;
+import io.seqstore.search.execution.SearchSource;
+import io.seqstore.search.fetch.HitRenderer;
+import io.seqstore.search.query.FieldErrors;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.Hit;
+import io.seqstore.transport.InboundMessage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/** Serves the query and fetch phases on a data node. */
+final class QueryHandler {
+    /** The heap that a parsed request takes per byte of its JSON. */
+    static final int PARSED_BYTES_PER_BODY_BYTE = 16;
+
+    private final ShardRunner runner;
+
+    QueryHandler(ShardRunner runner) {
+        this.runner = runner;
+    }
+
+    void handleQuery(InboundMessage message) {
+        runner.handleRequest(message, QueryOperation::new);
+    }
+
+    void handleFetch(InboundMessage message) {
+        WireReader payload = message.getPayload();
+        long contextId = payload.readLong();
+        SearchTask task = runner.contexts().createTask(Duration.ofMillis(payload.readVarLong()));
+        int start = payload.readVarInt();
+        int end = start + payload.readVarInt();
+        SearchContext context = runner.contexts().acquireContext(contextId, task);
+        runner.respondAndRelease(
+                message,
+                contextId,
+                context,
+                CompletableFuture.completedFuture(new WireWriter())
+                        .thenCompose(response -> fetchHits(context, start, end, task, response)));
+    }
+
+    /** Renders a range of the node's hits, shards in parallel, and appends them to {@code response}. */
+    private CompletableFuture<WireWriter> fetchHits(
+            SearchContext context, int start, int end, SearchTask task, WireWriter response) {
+        SearchContext.PendingFetch fetch = requireNonNull(context.pendingFetch);
+        context.pendingFetch = fetch.isScroll() ? fetch : null;
+        List<Hit> hits = fetch.hits().subList(start, end);
+        Map<Hit, byte[]> renderedHits = Collections.synchronizedMap(new IdentityHashMap<>(hits.size()));
+        Collection<List<Hit>> hitsByShard =
+                hits.stream().collect(Collectors.groupingBy(Hit::shardIndex)).values();
+        return Futures.collectResults(
+                        hitsByShard,
+                        shardHits -> CompletableFuture.runAsync(
+                                () -> renderHits(fetch.source(), shardHits, context, task, renderedHits::put),
+                                runner.executor()))
+                .thenApply(_ -> {
+                    hits.forEach(hit -> response.writeByteArray(requireNonNull(renderedHits.remove(hit))));
+                    task.close();
+                    return response;
+                });
+    }
+
+    private static void renderHits(
+            SearchSource source,
+            List<Hit> hits,
+            SearchContext context,
+            SearchTask task,
+            BiConsumer<Hit, byte[]> consumer) {
+        ShardView shard =
+                requireNonNull(context.viewsByShardIndex.get(hits.getFirst().shardIndex()));
+        QueryContext queryContext =
+                new QueryContext(shard.view(), shard.index(), source.nowMillis(), task, new FieldErrors());
+        try {
+            new HitRenderer(source.fetchOptions(), source.query(), source.order(), queryContext)
+                    .renderHits(hits, shard::loadDocuments, consumer);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private final class QueryOperation implements ShardRunner.ShardOperation {
+        private final QueryRequest request;
+        private final SearchSource source;
+        private final SearchTask task;
+        private final QueryPhase phase;
+
+        QueryOperation(WireReader payload, SearchTask task) {
+            this.request = QueryRequest.readFrom(payload);
+            this.task = task;
+            task.reserveBytes((long) PARSED_BYTES_PER_BODY_BYTE * request.body().length);
+            try {
+                this.source = SearchSource.parse(Json.MAPPER.readTree(request.body()), request.nowMillis());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            this.phase = new QueryPhase(source, request.after(), task);
+        }
+
+        @Override
+        public void processShard(int shardIndex, ShardView shard) throws IOException {
+            task.checkActive();
+            phase.searchShard(shardIndex, shard.view(), shard.index());
+        }
+
+        @Override
+        public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+            QueryResult result = phase.getResult();
+            result.writeTo(response);
+            int hitCount = result.getHits().size();
+            context.pendingFetch = new SearchContext.PendingFetch(source, result.getHits(), request.isScroll());
+            context.setKeepAlive(request.keepAlive());
+            // The body's timeout limits only the query phase.
+            boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);
+            response.writeBoolean(fetchesNow);
+            return fetchesNow
+                    ? fetchHits(context, 0, hitCount, task, response)
+                    : CompletableFuture.completedFuture(response);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.seqstore.node.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.search.aggregation.RenderContext;
+import io.seqstore.search.execution.QueryResult;
+import io.seqstore.search.execution.SearchSource;
+import io.seqstore.search.fetch.RawJson;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** The merged outcome of a search, or of one page of a scroll. */
+public final class SearchResult {
+    private final SearchSource source;
+    private final List<IndexMetadata> indices;
+    private final int shardCount;
+    private final long startNanos = System.nanoTime();
+    final QueryResult queryResult;
+    List<ShardFailure> failures = List.of();
+    List<BytesRef> renderedHits = List.of();
+
+    @Nullable
+    String scrollId;
+
+    SearchResult(SearchSource source, List<IndexMetadata> indices, int shardCount, QueryResult queryResult) {
+        this.source = source;
+        this.indices = indices;
+        this.shardCount = shardCount;
+        this.queryResult = queryResult;
+    }
+
+    public long getTotalHits() {
+        return queryResult.getTotalHits();
+    }
+
+    /** Returns each hit as a JSON object. */
+    public List<BytesRef> getRenderedHits() {
+        return renderedHits;
+    }
+
+    /** Writes the fields of a {@code _search} response. */
+    public void renderFields(JsonGenerator generator, boolean typedKeys, boolean totalAsNumber) throws IOException {
+        if (scrollId != null) {
+            generator.writeStringField("_scroll_id", scrollId);
+        }
+        generator.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        generator.writeBooleanField("timed_out", failures.stream().anyMatch(ShardFailure::isTimeout));
+        renderShards(generator);
+        generator.writeObjectFieldStart("hits");
+        long total = Math.min(getTotalHits(), source.totalHitsLimit());
+        if (totalAsNumber) {
+            generator.writeNumberField("total", total);
+        } else if (total >= 0) {
+            generator.writeObjectFieldStart("total");
+            generator.writeNumberField("value", total);
+            generator.writeStringField("relation", total < getTotalHits() ? "gte" : "eq");
+            generator.writeEndObject();
+        }
+        generator.writeFieldName("max_score");
+        if (queryResult.getHits().isEmpty()
+                || !(source.trackScores() || source.order().isByRelevance())) {
+            generator.writeNull();
+        } else {
+            generator.writeNumber(queryResult.getMaxScore());
+        }
+        generator.writeArrayFieldStart("hits");
+        for (BytesRef hit : renderedHits) {
+            RawJson.writeValue(generator, hit);
+        }
+        generator.writeEndArray();
+        generator.writeEndObject();
+        if (!source.aggregations().isEmpty()) {
+            generator.writeObjectFieldStart("aggregations");
+            queryResult.getAggregations().renderFields(new RenderContext(generator, typedKeys));
+            generator.writeEndObject();
+        }
+    }
+
+    /** Writes the field {@code _shards}. */
+    public void renderShards(JsonGenerator generator) throws IOException {
+        generator.writeObjectFieldStart("_shards");
+        generator.writeNumberField("total", shardCount);
+        generator.writeNumberField("successful", shardCount - failures.size());
+        generator.writeNumberField("skipped", queryResult.getSkippedShardCount());
+        generator.writeNumberField("failed", failures.size());
+        if (!failures.isEmpty()) {
+            Map<Long, String> indexNames =
+                    indices.stream().collect(Collectors.toMap(IndexMetadata::indexId, IndexMetadata::name));
+            ArrayNode entries = Json.MAPPER.createArrayNode();
+            for (ShardFailure failure : failures) {
+                ShardId shardId = failure.target().shardId();
+                entries.addObject()
+                        .put("shard", shardId.shardNumber())
+                        .put("index", indexNames.get(shardId.indexId()))
+                        .put("node", failure.nodeName())
+                        .putObject("reason")
+                        .put("type", failure.error().getType())
+                        .put("reason", failure.error().getReason());
+            }
+            generator.writeObjectField("failures", entries);
+        }
+        generator.writeEndObject();
+    }
+}

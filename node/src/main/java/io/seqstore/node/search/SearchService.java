@@ -1,0 +1,192 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.node.shard.LocalCopy;
+import io.seqstore.node.shard.LocalCopyListener;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Search on one node: it coordinates requests, and serves other coordinators from its own copies. Thread-safe. */
+public final class SearchService implements AutoCloseable {
+    private static final int MAX_CONCURRENT_SEARCH_COUNT = 2000;
+
+    /** The in-sync copies that did and did not index the acknowledged writes. */
+    public record RefreshCounts(int successfulCopies, int failedCopies) {}
+
+    private final SearchTransport transport;
+    private final Duration maxDuration;
+    private final ExecutorService searchThreads;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("search-timer").daemon().factory());
+    private final SearchContexts contexts;
+    private final Refresher refresher;
+    private final Scrolls scrolls;
+
+    public SearchService(
+            Settings settings,
+            Transport nodeTransport,
+            Supplier<ClusterMetadata> metadata,
+            LocalCopies copies,
+            IndexingService indexing) {
+        long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
+        int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
+        transport = new SearchTransport(nodeTransport, metadata, settings.get(NodeSettings.NODE_NAME));
+        maxDuration = settings.get(SearchSettings.MAX_DURATION);
+        searchThreads = Executors.newFixedThreadPool(
+                Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS)),
+                Thread.ofPlatform().name("search-", 0).daemon().factory());
+        contexts = new SearchContexts(
+                MAX_CONCURRENT_SEARCH_COUNT + maxScrollCount,
+                new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
+        scrolls = new Scrolls(transport, this::createTask, maxScrollCount);
+        LocalViews views = new LocalViews(metadata, copies, indexing);
+        ViewRenewer renewer = new ViewRenewer(
+                views,
+                System::nanoTime,
+                (action, delayNanos) -> timer.schedule(action, delayNanos, TimeUnit.NANOSECONDS));
+        refresher = new Refresher(transport, renewer);
+        copies.addListener(new LocalCopyListener() {
+            @Override
+            public void onCopyOpened(LocalCopy copy) {
+                renewer.invalidateBarrier(copy.shardId());
+            }
+        });
+        ShardRunner runner = new ShardRunner(transport.localNodeName(), views, renewer, contexts, searchThreads);
+        QueryHandler queryHandler = new QueryHandler(runner);
+        transport.registerHandler(SearchMessage.QUERY, queryHandler::handleQuery);
+        transport.registerHandler(SearchMessage.FETCH, queryHandler::handleFetch);
+        transport.registerHandler(
+                SearchMessage.LIST_FIELDS, message -> runner.handleRequest(message, (_, _) -> new DynamicFields()));
+        transport.registerHandler(
+                SearchMessage.RELEASE_CONTEXT,
+                message -> contexts.removeContext(message.getPayload().readLong()));
+        timer.scheduleWithFixedDelay(this::removeExpiredState, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Must receive every metadata version. */
+    public void observeMetadata(ClusterMetadata metadata, MetadataDelta delta) {
+        refresher.observeMetadata(metadata, delta);
+    }
+
+    /** Returns the task of one request, which the caller closes after it has rendered the response. */
+    public SearchTask createTask() {
+        return contexts.createTask(maxDuration);
+    }
+
+    /** Runs a search, or opens a scroll and returns its first page. Blocks. */
+    public SearchResult executeSearch(SearchRequest request, SearchTask task) throws IOException, InterruptedException {
+        try {
+            return executeOnce(request, task);
+        } catch (DistributedSearch.FetchFailedException _) {
+            return executeOnce(request, task);
+        }
+    }
+
+    private SearchResult executeOnce(SearchRequest request, SearchTask task) throws IOException, InterruptedException {
+        DistributedSearch search = openSearch(request);
+        String scrollId = null;
+        try {
+            SearchResult result = search.executePage(task);
+            if (request.scrollKeepAlive() != null) {
+                scrollId = scrolls.registerScroll(
+                        search,
+                        request.scrollKeepAlive(),
+                        (long) QueryHandler.PARSED_BYTES_PER_BODY_BYTE
+                                * request.body().toString().length());
+                result.scrollId = scrollId;
+            }
+            return result;
+        } finally {
+            if (scrollId == null) {
+                search.close();
+            }
+        }
+    }
+
+    /** Returns a search whose pages the caller requests itself. It must be closed. */
+    public DistributedSearch openSearch(SearchRequest request) {
+        if (request.scrollKeepAlive() != null) {
+            Scrolls.validateKeepAlive(request.scrollKeepAlive());
+        }
+        return new DistributedSearch(transport, request);
+    }
+
+    public Scrolls getScrolls() {
+        return scrolls;
+    }
+
+    /** Once this completes, a search on any copy of the shards sees every write acknowledged before the call. It never fails. */
+    public CompletableFuture<Void> refreshShards(Collection<ShardId> shardIds) {
+        return refresher.invalidateViews(shardIds);
+    }
+
+    /** As {@link #refreshShards}, and also waits until the in-sync copies have indexed those writes. Returns how many have. Blocks. */
+    public RefreshCounts refreshAndIndexShards(Collection<ShardId> shardIds) throws InterruptedException {
+        refreshShards(shardIds).join();
+        try (SearchTask task = createTask()) {
+            return refresher.renewViews(shardIds, task);
+        }
+    }
+
+    /** Returns the explicit and dynamic fields of each index by its name, including those of every acknowledged write. Blocks. */
+    public Map<String, FieldCatalog> collectFieldCatalogs(Collection<IndexMetadata> indices)
+            throws InterruptedException {
+        refreshShards(indices.stream()
+                        .flatMap(index -> index.getShardIds().stream())
+                        .toList())
+                .join();
+        try (SearchTask task = createTask()) {
+            DynamicFields dynamicFields = DynamicFields.collectFields(transport, indices, task);
+            Map<String, Mapping> mappingsByJson = new HashMap<>();
+            Map<String, FieldCatalog> catalogs = new TreeMap<>();
+            for (IndexMetadata index : indices) {
+                catalogs.put(
+                        index.name(),
+                        new FieldCatalog(
+                                mappingsByJson.computeIfAbsent(index.getMappingJson(), Mapping::parse),
+                                dynamicFields.getFields(index.indexId())));
+            }
+            return catalogs;
+        }
+    }
+
+    /** Returns the number of searches and scrolls that hold views on this node. */
+    public int getOpenContextCount() {
+        return contexts.getOpenCount();
+    }
+
+    private void removeExpiredState() {
+        scrolls.removeExpiredScrolls();
+        contexts.removeExpiredContexts();
+        refresher.removeExpiredRemovals();
+    }
+
+    /** Search threads are not interrupted, because that would close the file channels that they read. */
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        contexts.removeAllContexts();
+        searchThreads.close();
+    }
+}

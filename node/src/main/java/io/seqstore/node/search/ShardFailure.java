@@ -1,0 +1,24 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.SearchTask;
+import org.jspecify.annotations.Nullable;
+
+/** Why a shard contributed nothing. */
+record ShardFailure(ShardTarget target, @Nullable String nodeName, StoreException error) {
+    static ShardFailure readFrom(WireReader reader) {
+        return new ShardFailure(
+                ShardTarget.readFrom(reader), reader.readOptionalString(), StoreException.readFrom(reader));
+    }
+
+    void writeTo(WireWriter writer) {
+        target.writeTo(writer);
+        error.writeTo(writer.writeOptionalString(nodeName));
+    }
+
+    boolean isTimeout() {
+        return error.getType().equals(SearchTask.TIMEOUT_ERROR_TYPE);
+    }
+}

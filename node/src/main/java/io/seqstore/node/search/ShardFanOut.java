@@ -1,0 +1,229 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.SearchTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one copy of each shard, with one request per node, and retries a failed shard on its other copies. Single use. */
+abstract class ShardFanOut {
+    /** Longer than a failover takes. */
+    private static final Duration RETRY_PERIOD = Duration.ofSeconds(5);
+    /** How long a copy may index its backlog while another copy has not been tried. */
+    private static final Duration SHORT_VIEW_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration LONG_VIEW_TIMEOUT = Duration.ofSeconds(30);
+    /** Lets a node report which of its shards finished before the timeout. */
+    private static final Duration RESPONSE_GRACE_PERIOD = Duration.ofSeconds(1);
+
+    /** The failed attempts on one shard. */
+    private static final class Attempts {
+        final List<String> nodeNames = new ArrayList<>();
+
+        @Nullable
+        ShardFailure lastFailure;
+    }
+
+    private record Destination(String nodeName, Duration viewTimeout) {}
+
+    private final SearchTransport transport;
+    private final SearchMessage message;
+    private final Preference preference;
+    private final boolean allowsFailures;
+    private final Duration timeout;
+    private final long startNanos = System.nanoTime();
+    private final PendingResponses<NodeRequest> pending;
+    private final Map<ShardTarget, Attempts> attemptsByTarget = new HashMap<>();
+    private final List<ShardTarget> unassignedTargets = new ArrayList<>();
+    private final List<ShardFailure> failures = new ArrayList<>();
+
+    /** @param allowsFailures if false, the first final failure other than a timeout is thrown */
+    ShardFanOut(
+            SearchTransport transport,
+            SearchTask task,
+            SearchMessage message,
+            Preference preference,
+            boolean allowsFailures,
+            Duration timeout) {
+        this.transport = transport;
+        this.message = message;
+        this.preference = preference;
+        this.allowsFailures = allowsFailures;
+        this.timeout = timeout;
+        this.pending = new PendingResponses<>(transport, task);
+    }
+
+    abstract void writeRequest(String nodeName, long contextId, WireWriter writer);
+
+    /** @param targets the shards that succeeded, possibly none */
+    abstract void readResponse(String nodeName, long contextId, List<ShardTarget> targets, WireReader reader);
+
+    final void addTargets(Collection<ShardTarget> targets) {
+        unassignedTargets.addAll(targets);
+    }
+
+    /** Reads the views of an existing context. No other copy can replace those. */
+    final void addContext(String nodeName, long contextId, List<ShardTarget> targets) {
+        sendRequest(nodeName, new NodeRequest(contextId, true, targets, timeout, Duration.ZERO));
+    }
+
+    /** Blocks until every shard has succeeded or finally failed. */
+    final List<ShardFailure> awaitResponses() throws InterruptedException {
+        assignTargets(false);
+        while (!pending.isEmpty() || !unassignedTargets.isEmpty()) {
+            PendingResponses.Exchange<NodeRequest> exchange = pending.pollResponse();
+            if (exchange != null) {
+                handleResponse(exchange);
+            }
+            assignTargets(exchange == null);
+        }
+        return failures;
+    }
+
+    private Duration getElapsedTime() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    /** @param hasPaused whether time has passed, so that a copy that failed may be tried again */
+    private void assignTargets(boolean hasPaused) {
+        ClusterMetadata metadata = transport.getMetadata();
+        Map<Destination, List<ShardTarget>> assignments = new HashMap<>();
+        unassignedTargets.removeIf(target -> {
+            ShardMetadata shard = metadata.findShard(target.shardId());
+            // An index that was deleted during the search has no documents.
+            return shard == null
+                    || assignTarget(target, preference.listCandidates(metadata, shard), hasPaused, assignments);
+        });
+        assignments.forEach((destination, targets) -> sendRequest(
+                destination.nodeName,
+                new NodeRequest(
+                        ThreadLocalRandom.current().nextLong(),
+                        false,
+                        targets,
+                        timeout.minus(getElapsedTime()),
+                        destination.viewTimeout)));
+    }
+
+    /** Assigns the shard or gives it up. Returns false if it has to wait. */
+    private boolean assignTarget(
+            ShardTarget target,
+            List<String> candidates,
+            boolean hasPaused,
+            Map<Destination, List<ShardTarget>> assignments) {
+        Attempts attempts = attemptsByTarget.getOrDefault(target, new Attempts());
+        ShardFailure lastFailure = attempts.lastFailure;
+        String nodeName = candidates.stream()
+                .min(Comparator.comparingInt(name -> Collections.frequency(attempts.nodeNames, name)))
+                .orElse(null);
+        int attemptCount = Collections.frequency(attempts.nodeNames, nodeName);
+        if (lastFailure != null && getElapsedTime().compareTo(timeout) > 0) {
+            recordFinalFailure(
+                    new ShardFailure(target, lastFailure.nodeName(), SearchTask.createTimeoutError(timeout)));
+            return true;
+        }
+        if (nodeName == null || attemptCount > 0) {
+            boolean isIndexing = attemptCount == 1
+                    && candidates.size() > 1
+                    && lastFailure != null
+                    && lastFailure.error().getType().equals(ViewRenewer.NOT_READY_ERROR_TYPE);
+            if (!isIndexing
+                    && (allowsFailures
+                            || preference.onlyListedNodes()
+                            || getElapsedTime().compareTo(RETRY_PERIOD) > 0)) {
+                recordFinalFailure(
+                        lastFailure != null
+                                ? lastFailure
+                                : new ShardFailure(
+                                        target,
+                                        null,
+                                        new StoreException(
+                                                503,
+                                                "no_shard_available_action_exception",
+                                                "no in-sync copy is available"
+                                                        + (preference.onlyListedNodes()
+                                                                ? " on nodes " + preference.nodePatterns()
+                                                                : ""))));
+                return true;
+            }
+            if (nodeName == null || !hasPaused) {
+                return false;
+            }
+        }
+        Duration viewTimeout = attemptCount == 0 && candidates.size() > 1 ? SHORT_VIEW_TIMEOUT : LONG_VIEW_TIMEOUT;
+        assignments
+                .computeIfAbsent(new Destination(nodeName, viewTimeout), _ -> new ArrayList<>())
+                .add(target);
+        return true;
+    }
+
+    private void sendRequest(String nodeName, NodeRequest request) {
+        WireWriter writer = request.encode();
+        writeRequest(nodeName, request.contextId(), writer);
+        pending.sendRequest(
+                nodeName, request, message, writer, request.timeout().plus(RESPONSE_GRACE_PERIOD));
+    }
+
+    private void handleResponse(PendingResponses.Exchange<NodeRequest> exchange) {
+        NodeRequest request = exchange.request();
+        WireReader reader;
+        try {
+            reader = exchange.getPayload();
+        } catch (StoreException error) {
+            request.targets()
+                    .forEach(target -> handleFailure(exchange, new ShardFailure(target, exchange.nodeName(), error)));
+            return;
+        }
+        Set<ShardTarget> succeededTargets = new LinkedHashSet<>(request.targets());
+        for (ShardFailure failure : reader.readList(ShardFailure::readFrom)) {
+            succeededTargets.remove(failure.target());
+            handleFailure(exchange, failure);
+        }
+        readResponse(exchange.nodeName(), request.contextId(), List.copyOf(succeededTargets), reader);
+    }
+
+    private void handleFailure(PendingResponses.Exchange<NodeRequest> exchange, ShardFailure failure) {
+        if (failure.error().getStatus() < 500
+                || failure.isTimeout()
+                || exchange.request().reusesViews()) {
+            recordFinalFailure(failure);
+            return;
+        }
+        Attempts attempts = attemptsByTarget.computeIfAbsent(failure.target(), _ -> new Attempts());
+        attempts.nodeNames.add(exchange.nodeName());
+        attempts.lastFailure = failure;
+        unassignedTargets.add(failure.target());
+    }
+
+    private void recordFinalFailure(ShardFailure failure) {
+        if (allowsFailures || failure.isTimeout()) {
+            failures.add(failure);
+            return;
+        }
+        StoreException error = failure.error();
+        if (error.getStatus() < 500) {
+            throw error;
+        }
+        ShardId shardId = failure.target().shardId();
+        throw new StoreException(
+                error.getStatus(),
+                error.getType(),
+                "shard [" + transport.getMetadata().getIndex(shardId.indexId()).name() + "][" + shardId.shardNumber()
+                        + "] cannot be searched: " + error.getReason(),
+                error);
+    }
+}

@@ -1,0 +1,30 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.search.fetch.StoredDocument;
+import io.seqstore.search.index.SearchView;
+import io.seqstore.storage.History;
+import io.seqstore.storage.StoredOperation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A view of a local copy with the history that holds its sources. The open view keeps compaction from dropping them. */
+record ShardView(SearchView view, IndexMetadata index, History history) implements AutoCloseable {
+    List<StoredDocument> loadDocuments(long[] seqNos) {
+        List<StoredDocument> documents = new ArrayList<>(seqNos.length);
+        for (StoredOperation stored : history.readOperations(seqNos)) {
+            if (stored == null) {
+                throw StoreException.ofUnavailableShard(
+                        "a copy of index [" + index.name() + "] no longer holds seqNo=" + seqNos[documents.size()]);
+            }
+            documents.add(new StoredDocument(stored.operation(), stored.term(), stored.source()));
+        }
+        return documents;
+    }
+
+    @Override
+    public void close() {
+        view.close();
+    }
+}

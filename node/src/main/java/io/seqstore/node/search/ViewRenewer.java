@@ -1,0 +1,154 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.ShardId;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which sequence number the view of a local copy must cover: the result of a read barrier that began at most
+ * {@code refresh_interval} ago and after the last explicit refresh. While a shard is being searched, the next barrier and
+ * view are prepared before the current ones expire. Thread-safe.
+ */
+final class ViewRenewer {
+    /**
+     * No barrier is used for longer, whatever the refresh interval. A refresh that cannot reach a copy waits this long,
+     * and so takes effect on that copy too.
+     */
+    static final Duration MAX_BARRIER_AGE = Duration.ofSeconds(1);
+
+    static final String NOT_READY_ERROR_TYPE = "shard_not_search_ready_exception";
+
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MIN_RENEWAL_LEAD = Duration.ofMillis(50);
+
+    /** The local copies. */
+    interface Copies {
+        /** Returns a negative value if the index has no refresh interval. */
+        long getRefreshIntervalMillis(ShardId shardId);
+
+        /** Returns the highest acknowledged sequence number. */
+        CompletableFuture<Long> passReadBarrier(ShardId shardId);
+
+        CompletableFuture<?> prepareView(ShardId shardId, long seqNo);
+    }
+
+    interface Timer {
+
+        void scheduleAction(Runnable action, long delayNanos);
+    }
+
+    private record Renewal(long startNanos, CompletableFuture<Long> coveredSeqNo) {}
+
+    private final Copies copies;
+    private final LongSupplier nanoClock;
+    private final Timer timer;
+    private final Map<ShardId, ShardState> states = new ConcurrentHashMap<>();
+
+    ViewRenewer(Copies copies, LongSupplier nanoClock, Timer timer) {
+        this.nanoClock = nanoClock;
+        this.copies = copies;
+        this.timer = timer;
+    }
+
+    /** Completes with the sequence number that a search starting now must see, once a view covers it. */
+    CompletableFuture<Long> awaitRecentView(ShardId shardId) {
+        return states.computeIfAbsent(shardId, ShardState::new)
+                .awaitRecentView()
+                .copy();
+    }
+
+    /** Passes a barrier and prepares a view that covers it, without starting background renewal. */
+    CompletableFuture<Long> renewViewOnce(ShardId shardId) {
+        return CompletableFuture.completedFuture(shardId)
+                .thenCompose(copies::passReadBarrier)
+                .thenCompose(seqNo -> copies.prepareView(shardId, seqNo).thenApply(_ -> seqNo));
+    }
+
+    /** Makes every later search pass a barrier that begins after this call. */
+    void invalidateBarrier(ShardId shardId) {
+        states.remove(shardId);
+    }
+
+    private final class ShardState {
+        private final ShardId shardId;
+        private @Nullable Renewal latestCompleted;
+        private @Nullable Renewal latestStarted;
+        private long lastSearchNanos;
+
+        ShardState(ShardId shardId) {
+            this.shardId = shardId;
+        }
+
+        private long getMaxAgeNanos() {
+            long intervalMillis = copies.getRefreshIntervalMillis(shardId);
+            return Math.min(
+                    MAX_BARRIER_AGE.toNanos(),
+                    intervalMillis < 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(intervalMillis));
+        }
+
+        CompletableFuture<Long> awaitRecentView() {
+            long maxAgeNanos = getMaxAgeNanos();
+            Renewal renewal;
+            synchronized (this) {
+                lastSearchNanos = nanoClock.getAsLong();
+                for (Renewal candidate : Arrays.asList(latestCompleted, latestStarted)) {
+                    if (candidate != null && lastSearchNanos - candidate.startNanos < maxAgeNanos) {
+                        return candidate.coveredSeqNo;
+                    }
+                }
+                renewal = createRenewal();
+            }
+            runRenewal(renewal);
+            return renewal.coveredSeqNo;
+        }
+
+        private Renewal createRenewal() {
+            latestStarted = new Renewal(nanoClock.getAsLong(), new CompletableFuture<>());
+            return latestStarted;
+        }
+
+        private void runRenewal(Renewal renewal) {
+            renewViewOnce(shardId).whenComplete((seqNo, failure) -> {
+                if (failure != null) {
+                    states.remove(shardId, this);
+                    renewal.coveredSeqNo.completeExceptionally(failure);
+                } else {
+                    renewal.coveredSeqNo.complete(seqNo);
+                    scheduleNextRenewal(renewal);
+                }
+            });
+        }
+
+        private synchronized void scheduleNextRenewal(Renewal completed) {
+            if (latestCompleted == null || completed.startNanos - latestCompleted.startNanos > 0) {
+                latestCompleted = completed;
+            }
+            long maxAgeNanos = getMaxAgeNanos();
+            long durationNanos = nanoClock.getAsLong() - completed.startNanos;
+            long leadNanos = Math.min(maxAgeNanos / 2, MIN_RENEWAL_LEAD.toNanos() + 2 * durationNanos);
+            timer.scheduleAction(() -> renewInBackground(completed), maxAgeNanos - leadNanos - durationNanos);
+        }
+
+        private void renewInBackground(Renewal previous) {
+            Renewal renewal;
+            synchronized (this) {
+                if (!previous.equals(latestStarted) || !equals(states.get(shardId))) {
+                    return;
+                }
+                if (nanoClock.getAsLong() - lastSearchNanos > IDLE_TIMEOUT.toNanos()
+                        || getMaxAgeNanos() < 2 * MIN_RENEWAL_LEAD.toNanos()) {
+                    states.remove(shardId, this);
+                    return;
+                }
+                renewal = createRenewal();
+            }
+            runRenewal(renewal);
+        }
+    }
+}

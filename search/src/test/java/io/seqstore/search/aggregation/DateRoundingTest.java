@@ -1,0 +1,52 @@
+package io.seqstore.search.aggregation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Json;
+import io.seqstore.search.query.JsonFields;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DateRoundingTest {
+    private static DateRounding createRounding(String key, String interval, String zone) {
+        return DateRounding.parse(new JsonFields(
+                "test", Json.MAPPER.createObjectNode().put(key, interval).put("time_zone", zone)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTC", "Europe/Berlin", "America/Sao_Paulo", "America/Havana", "Australia/Lord_Howe", "Pacific/Apia"})
+    void startsDaysWhereTheJdkDoes(String zoneName) {
+        ZoneId zone = ZoneId.of(zoneName);
+        DateRounding rounding = createRounding("calendar_interval", "day", zoneName);
+        for (Instant time = Instant.parse("2011-01-01T00:00:00Z");
+                time.isBefore(Instant.parse("2014-01-01T00:00:00Z"));
+                time = time.plusSeconds(1800)) {
+            LocalDate date = LocalDate.ofInstant(time, zone);
+            long start = rounding.getBucketStart(time.toEpochMilli());
+            assertThat(start).isEqualTo(date.atStartOfDay(zone).toInstant().toEpochMilli());
+            assertThat(rounding.getNextBucketStart(start))
+                    .isEqualTo(date.plusDays(1).atStartOfDay(zone).toInstant().toEpochMilli());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "calendar_interval,hour",
+        "calendar_interval,week",
+        "calendar_interval,quarter",
+        "fixed_interval,7m",
+        "fixed_interval,36h"
+    })
+    void keepsOneBucketUpToTheNextBoundary(String key, String interval) {
+        DateRounding rounding = createRounding(key, interval, "Australia/Lord_Howe");
+        for (long millis = 1_700_000_000_000L; millis < 1_740_000_000_000L; millis += 1_234_567) {
+            assertThat(rounding.getNextBoundary(millis)).isGreaterThan(millis);
+            assertThat(rounding.getBucketStart(millis))
+                    .isLessThanOrEqualTo(millis)
+                    .isEqualTo(rounding.getBucketStart(rounding.getNextBoundary(millis) - 1));
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package io.seqstore.search.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.search.aggregation.RenderContext;
+import io.seqstore.search.fetch.RawJson;
+import io.seqstore.search.index.SearchView;
+import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryPhaseTest {
+    private static final IndexMetadata INDEX =
+            new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of("{}"));
+
+    @TempDir
+    Path directory;
+
+    private final List<TestIndex> shards = new ArrayList<>();
+    private final SearchTask.Budget budget = new SearchTask.Budget(4 << 20);
+
+    @AfterEach
+    void closeShards() throws IOException {
+        for (TestIndex shard : shards) {
+            shard.close();
+        }
+        assertThat(budget.getReservedBytes()).isZero();
+    }
+
+    private TestIndex addShard(String... documents) throws IOException {
+        TestIndex shard = new TestIndex(directory.resolve("shard-" + shards.size()), "{}");
+        shards.add(shard);
+        for (int index = 0; index < documents.length; index++) {
+            shard.index("id-" + index, documents[index].replace('\'', '"'));
+        }
+        return shard;
+    }
+
+    private QueryResult runSearch(String body) throws IOException {
+        return runSearch(body, new SearchTask(budget, Duration.ofMinutes(1)));
+    }
+
+    private QueryResult runSearch(String body, SearchTask task) throws IOException {
+        try (task) {
+            QueryPhase phase =
+                    new QueryPhase(SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0), null, task);
+            for (int index = 0; index < shards.size(); index++) {
+                try (SearchView view = shards.get(index).acquireView()) {
+                    phase.searchShard(index, view, INDEX);
+                }
+            }
+            phase.getResult().getFieldErrors().throwFirstError();
+            return phase.getResult();
+        }
+    }
+
+    private JsonNode runAggregation(String query, String aggregation) throws IOException {
+        return renderAggregations(runSearch("{'size':0,'query':" + query + ",'aggs':{'result':" + aggregation + "}}"))
+                .get("result");
+    }
+
+    private static JsonNode renderAggregations(QueryResult result) throws IOException {
+        return Json.MAPPER.readTree(RawJson.renderObject(
+                generator -> result.getAggregations().renderFields(new RenderContext(generator, false))));
+    }
+
+    private Map<String, Long> countBuckets(String query, String aggregation) throws IOException {
+        return runAggregation(query, aggregation)
+                .get("buckets")
+                .valueStream()
+                .collect(Collectors.toMap(
+                        bucket -> bucket.get("key").asText(),
+                        bucket -> bucket.get("doc_count").asLong()));
+    }
+
+    @Test
+    void combinesShardsWhoseDynamicTypesDiffer() throws IOException {
+        addShard("{'value':1}", "{'value':2.5}");
+        addShard("{'value':1.0}", "{'value':4}");
+        addShard("{'value':'unknown'}");
+        addShard("{'other':1}");
+        assertThat(runAggregation("null", "{'sum':{'field':'value'}}")
+                        .get("value")
+                        .asDouble())
+                .isEqualTo(8.5);
+        assertThat(runAggregation("null", "{'cardinality':{'field':'value'}}")
+                        .get("value")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(countBuckets("null", "{'terms':{'field':'value'}}"))
+                .hasSize(3)
+                .containsEntry("1.0", 2L);
+        assertThat(runSearch("{'query':{'match':{'value':'unknown'}}}").getTotalHits())
+                .isEqualTo(1);
+        assertThat(runSearch("{'sort':{'value':'desc'},'size':3}").getHits())
+                .extracting(hit -> hit.sortValues()[0].toDouble())
+                .containsExactly(4.0, 2.5, 1.0);
+    }
+
+    /** Segments of many blocks, with late documents and deletes, exercise every way of skipping documents. */
+    @Test
+    void agreesWithFullScanOnNearlySortedValues() throws IOException {
+        Random random = new Random(1);
+        List<long[]> liveDocuments = new ArrayList<>();
+        for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+            TestIndex shard = addShard();
+            for (int id = 0; id < 60_000; id++) {
+                long time = id * 10L + random.nextInt(500) - (random.nextInt(5000) == 0 ? 200_000 : 0);
+                long kind = random.nextInt(1 + random.nextInt(50));
+                shard.index("id-" + id, "{\"time\":" + time + ",\"kind\":\"" + kind + "\"}");
+                if (shardIndex == 1 && random.nextInt(100) == 0) {
+                    shard.delete("id-" + id);
+                } else {
+                    liveDocuments.add(new long[] {time, kind});
+                }
+                if (id % 25_000 == 0) {
+                    shard.acquireView().close();
+                }
+            }
+        }
+        for (int round = 0; round < 60; round++) {
+            long from = round % 3 == 0 ? -1_000_000 : random.nextInt(300_000);
+            long to = round % 2 == 0 ? 1_000_000 : from + random.nextInt(400_000);
+            long kind = round % 4 < 2 ? -1 : random.nextInt(1 + random.nextInt(50));
+            String query = "{'bool':{'filter':[{'range':{'time':{'gte':%d,'lte':%d}}},%s]}}"
+                    .formatted(from, to, kind < 0 ? "{'match_all':{}}" : "{'term':{'kind.keyword':" + kind + "}}");
+            assertResultsMatch(
+                    query,
+                    liveDocuments.stream()
+                            .filter(document ->
+                                    document[0] >= from && document[0] <= to && (kind < 0 || document[1] == kind))
+                            .toList(),
+                    round % 5 == 0 ? 1000 : 70_001);
+        }
+    }
+
+    private void assertResultsMatch(String query, List<long[]> matches, long interval) throws IOException {
+        List<Long> times =
+                matches.stream().map(document -> document[0]).sorted().toList();
+        for (String order : List.of("asc", "desc")) {
+            QueryResult result = runSearch(
+                    "{'size':500,'track_total_hits':3000,'sort':{'time':'" + order + "'},'query':" + query + "}");
+            assertThat(result.getHits())
+                    .extracting(hit -> hit.sortValues()[0].number())
+                    .isEqualTo((order.equals("asc") ? times : times.reversed())
+                            .stream().limit(500).toList());
+            assertThat(Math.min(3001, result.getTotalHits())).isEqualTo(Math.min(3001, times.size()));
+        }
+        assertThat(runSearch("{'size':0,'track_total_hits':true,'query':" + query + "}")
+                        .getTotalHits())
+                .isEqualTo(times.size());
+        assertThat(countBuckets(
+                        query,
+                        "{'date_histogram':{'field':'time','min_doc_count':1,'fixed_interval':'" + interval + "ms'}}"))
+                .isEqualTo(times.stream()
+                        .collect(Collectors.groupingBy(
+                                time -> Long.toString(time - Math.floorMod(time, interval)), Collectors.counting())));
+        assertThat(countBuckets(query, "{'terms':{'field':'kind.keyword','size':50}}"))
+                .isEqualTo(matches.stream()
+                        .collect(Collectors.groupingBy(document -> Long.toString(document[1]), Collectors.counting())));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'collapse':{}} | [collapse]
+            {'query':{'function_score':{}}} | [function_score]
+            {'query':{'term':{'count':{'value':1,'_name':'x'}}}} | [_name]
+            {'query':{'term':{'count':'many'}}} | cannot parse [many]
+            {'query':{'range':{'count':{'gte':'1e999999999'}}}} | cannot parse
+            {'query':{'prefix':{'count':'1'}}} | Can only use prefix
+            {'query':{'regexp':{'text':'.*a.{200}'}}} | cannot compile pattern
+            {'query':{'regexp':{'text':'((a{999}){999}){999}'}}} | cannot compile pattern
+            {'query':{'query_string':{'query':'a AND ('}}} | Failed to parse query
+            {'sort':'absent'} | No mapping found for [absent]
+            {'sort':'text'} | use a keyword field
+            {'size':-1} | [size]
+            {'size':'1e999999999'} | [size]
+            {'aggs':{'a':{'composite':{}}}} | [composite]
+            {'aggs':{'a':{'sum':{'field':'text.keyword'}}}} | not supported for aggregation [sum]
+            {'aggs':{'a':{'terms':{'field':'count','order':{'b':'asc'}}}}} | unknown sub-aggregation [b]
+            {'aggs':{'a':{'histogram':{'field':'count','interval':1e-9}}}} | [65536] buckets
+            """)
+    void refusesRequestByName(String body, String expectedReason) throws IOException {
+        addShard("{'count':1,'text':'a'}", "{'count':2}");
+        assertRefused(body, 400, expectedReason);
+    }
+
+    private void assertRefused(String body, int expectedStatus, String expectedReason) {
+        assertThatThrownBy(() -> renderAggregations(runSearch(body)))
+                .hasMessageContaining(expectedReason)
+                .isInstanceOfSatisfying(
+                        StoreException.class,
+                        error -> assertThat(error.getStatus()).isEqualTo(expectedStatus));
+    }
+
+    @Test
+    void enforcesLimits() throws IOException {
+        addShard(IntStream.range(0, 30_000)
+                .mapToObj(id -> "{'id':" + id + ",'a':'x','b':'y'}")
+                .toArray(String[]::new));
+        assertRefused(
+                "{'query':{'multi_match':{'query':'" + "word ".repeat(3000) + "','fields':['a','b']}}}",
+                400,
+                "[4096] clauses");
+        assertRefused("{'query':{'query_string':{'query':'" + "(".repeat(20_000) + "'}}}", 400, "parentheses");
+        assertRefused("{'query':" + "{'bool':{'must':".repeat(40) + "[]" + "}}".repeat(40) + "}", 400, "nested deeper");
+        assertRefused(
+                "{'aggs':{'a':{'terms':{'field':'id','size':30000},'aggs':{'b':{'terms':{'field':'id'}}}}}}",
+                429,
+                "search.memory_limit");
+    }
+
+    @Test
+    void stopsWhenCancelledOrExpired() throws IOException {
+        addShard("{'count':1}");
+        SearchTask cancelledTask = new SearchTask(budget, Duration.ofMinutes(1));
+        cancelledTask.cancel();
+        assertThatThrownBy(() -> runSearch("{}", cancelledTask)).hasMessageContaining("cancelled");
+        assertThatThrownBy(() -> runSearch("{}", new SearchTask(budget, Duration.ofNanos(-1))))
+                .hasMessageContaining("timeout");
+    }
+}

@@ -19,25 +19,27 @@ public final class ReadRouter {
     private static final long MAX_BACKOFF_MILLIS = 100;
 
     private final Peers peers;
+    private final Preference localFirst;
 
     public ReadRouter(Peers peers) {
         this.peers = peers;
+        localFirst = Preference.parse("_local", peers.getLocalNodeName());
     }
 
     /** Calls {@code read} with a node name. With a restricting {@code preference}, each allowed copy is tried once. */
     public <T> CompletableFuture<T> routeRead(
             ShardId shardId, @Nullable String preference, Function<String, CompletableFuture<T>> read) {
-        return new RoutedRead<>(shardId, CopyPreference.parse(preference, peers.getLocalNodeName()), read)
-                .startAttempt(0);
+        Preference parsed = Preference.parse(preference, peers.getLocalNodeName());
+        return new RoutedRead<>(shardId, parsed.nodePatterns().isEmpty() ? localFirst : parsed, read).startAttempt(0);
     }
 
     private final class RoutedRead<T> {
         private final long deadlineMillis = ShardLoop.getMonotonicMillis() + RETRY_TIMEOUT_MILLIS;
         private final ShardId shardId;
-        private final CopyPreference preference;
+        private final Preference preference;
         private final Function<String, CompletableFuture<T>> read;
 
-        RoutedRead(ShardId shardId, CopyPreference preference, Function<String, CompletableFuture<T>> read) {
+        RoutedRead(ShardId shardId, Preference preference, Function<String, CompletableFuture<T>> read) {
             this.shardId = shardId;
             this.preference = preference;
             this.read = read;
@@ -45,19 +47,18 @@ public final class ReadRouter {
 
         CompletableFuture<T> startAttempt(int attemptNumber) {
             ClusterMetadata metadata = peers.getMetadata();
-            List<String> nodeNames =
-                    preference.selectNodes(metadata, metadata.getShard(shardId), peers.getLocalNodeName());
+            List<String> nodeNames = preference.listCandidates(metadata, metadata.getShard(shardId));
             CompletableFuture<T> attempt = nodeNames.isEmpty()
                     ? CompletableFuture.failedFuture(new StoreException(
                             503,
                             "no_shard_available_action_exception",
                             "shard " + shardId + " has no in-sync copy on "
-                                    + (preference.isRestricted()
+                                    + (preference.onlyListedNodes()
                                             ? "nodes " + preference.nodePatterns()
                                             : "a live node")))
                     : read.apply(nodeNames.get(attemptNumber % nodeNames.size()));
             return attempt.exceptionallyCompose(failure -> {
-                boolean exhausted = preference.isRestricted()
+                boolean exhausted = preference.onlyListedNodes()
                         ? attemptNumber + 1 >= nodeNames.size()
                         : ShardLoop.getMonotonicMillis() >= deadlineMillis;
                 return exhausted || StoreException.from(failure).getStatus() != 503

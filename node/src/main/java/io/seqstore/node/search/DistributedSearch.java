@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.read.Preference;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.query.SearchTask;

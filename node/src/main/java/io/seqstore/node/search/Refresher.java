@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.read.Preference;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.transport.InboundMessage;
 import java.time.Duration;

@@ -6,6 +6,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.read.Preference;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
 import java.util.ArrayList;

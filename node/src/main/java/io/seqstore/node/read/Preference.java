@@ -1,4 +1,4 @@
-package io.seqstore.node.search;
+package io.seqstore.node.read;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code preference} parameter: which shards are searched, and on which copies. */
-record Preference(Set<String> shardNumbers, List<String> nodePatterns, boolean onlyListedNodes) {
-    static final Preference DEFAULT = new Preference(Set.of(), List.of(), false);
+/** The {@code preference} parameter: which shards are read, and on which copies. */
+public record Preference(Set<String> shardNumbers, List<String> nodePatterns, boolean onlyListedNodes) {
+    public static final Preference DEFAULT = new Preference(Set.of(), List.of(), false);
 
-    static Preference parse(@Nullable String text, String localNodeName) {
+    public static Preference parse(@Nullable String text, String localNodeName) {
         if (text == null || !text.startsWith("_")) {
             return DEFAULT; // A custom string asks for a stable choice, which the default is.
         }
@@ -34,7 +34,7 @@ record Preference(Set<String> shardNumbers, List<String> nodePatterns, boolean o
         return new Preference(shardNumbers, nodePatterns, text.contains("_only_"));
     }
 
-    boolean includesShard(ShardId shardId) {
+    public boolean includesShard(ShardId shardId) {
         return shardNumbers.isEmpty() || shardNumbers.contains(Integer.toString(shardId.shardNumber()));
     }
 
@@ -42,7 +42,7 @@ record Preference(Set<String> shardNumbers, List<String> nodePatterns, boolean o
      * Returns the nodes to try, in order. Every coordinator computes the same order, with the primary first, so only one
      * copy of a shard pays for frequent view renewals.
      */
-    List<String> listCandidates(ClusterMetadata metadata, ShardMetadata shard) {
+    public List<String> listCandidates(ClusterMetadata metadata, ShardMetadata shard) {
         return shard.assignedCopies().stream()
                 .map(AssignedCopy::nodeName)
                 // A listed node decides itself whether it is in sync: this node's metadata may be older.

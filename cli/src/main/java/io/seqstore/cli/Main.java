@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
         versionProvider = Main.VersionProvider.class,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
+            ServerCommand.class,
             DemoCommand.class,
             ClusterCommand.class,
             IngestCommand.class,

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.search.mapping.DateFormat;
+import io.seqstore.search.query.DateMath;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -98,10 +100,8 @@ public final class IndexNames {
                     .matcher(name.substring(1, name.length() - 1))
                     .replaceAll(placeholder -> {
                         ZoneId zone = ZoneId.of(requireNonNullElse(placeholder.group(3), "UTC"));
-                        if (!placeholder.group(1).equals("now")) {
-                            throw new IllegalArgumentException("only [now] is supported");
-                        }
-                        Instant instant = Instant.ofEpochMilli(nowMillis);
+                        Instant instant =
+                                DateMath.parseDate(placeholder.group(1), DateFormat.DEFAULT, zone, nowMillis, false);
                         String format = requireNonNullElse(placeholder.group(2), "uuuu.MM.dd");
                         return Matcher.quoteReplacement(
                                 DateTimeFormatter.ofPattern(format, Locale.ROOT).format(instant.atZone(zone)));

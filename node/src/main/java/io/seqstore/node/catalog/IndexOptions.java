@@ -31,7 +31,8 @@ public record IndexOptions(
                 states.contains("hidden") || states.contains("all"));
     }
 
-    private static boolean parseFlag(Function<String, @Nullable String> parameters, String name, boolean defaultValue) {
+    /** Parses a boolean parameter, for which an empty value means true. */
+    public static boolean parseFlag(Function<String, @Nullable String> parameters, String name, boolean defaultValue) {
         String text = parameters.apply(name);
         return text == null
                 ? defaultValue

@@ -39,6 +39,18 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         return names;
     }
 
+    /** Resolves the name of an index, or of an alias or data stream that has exactly one index. */
+    public IndexMetadata resolveSingleIndex(String name) {
+        IndexMetadata index = metadata.findIndex(name);
+        List<String> indexNames = index != null ? List.of(name) : listIndexNames(name);
+        checkAuthorization(isAllowed, indexNames.getFirst());
+        if (indexNames.size() > 1) {
+            throw StoreException.ofIllegalArgument(
+                    "[" + name + "] has " + indexNames.size() + " indices, but this request needs exactly one");
+        }
+        return index != null ? index : metadata.getIndex(indexNames.getFirst());
+    }
+
     /** Throws a 403 unless {@code isAllowed} accepts the index, or its data stream. */
     public static void checkAuthorization(Predicate<String> isAllowed, String indexName) {
         String resourceName = IndexNames.getResourceName(indexName);

@@ -22,13 +22,13 @@ public record FilterPath(Set<List<String>> includes, Set<List<String>> excludes)
     private static final List<String> MATCHED = List.of();
     public static final FilterPath INCLUDE_ALL = new FilterPath(Set.of(MATCHED), Set.of());
 
-    public static FilterPath parse(List<String> patterns) {
+    public static FilterPath parse(String patterns) {
         if (patterns.isEmpty()) {
             return INCLUDE_ALL;
         }
         Set<List<String>> includes = new HashSet<>();
         Set<List<String>> excludes = new HashSet<>();
-        for (String pattern : patterns) {
+        for (String pattern : patterns.strip().split("\\s*,\\s*")) {
             boolean isExclude = pattern.startsWith("-");
             (isExclude ? excludes : includes)
                     .add(Arrays.asList(pattern.substring(isExclude ? 1 : 0).split("\\.", -1)));

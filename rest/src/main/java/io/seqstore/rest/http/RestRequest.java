@@ -89,6 +89,16 @@ public final class RestRequest {
         return parseParameter(name, defaultValue, Quantities::parseDuration);
     }
 
+    /** Returns one of {@code choices}; the first is the default. */
+    public String getChoiceParameter(String name, String... choices) {
+        String value = parameters.get(name);
+        if (value != null && !Arrays.asList(choices).contains(value)) {
+            throw StoreException.ofIllegalArgument("value [" + value + "] of parameter [" + name
+                    + "] is not supported; expected one of " + Arrays.toString(choices));
+        }
+        return value == null ? choices[0] : value;
+    }
+
     /** Returns the elements of a comma-separated parameter, or an empty list. */
     public List<String> getListParameter(String name) {
         return parseParameter(

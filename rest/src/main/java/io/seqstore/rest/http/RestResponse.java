@@ -99,7 +99,7 @@ public record RestResponse(
 
     RestResponse applyFormat(RestRequest request) {
         FilterPath filter =
-                isFiltered ? FilterPath.INCLUDE_ALL : FilterPath.parse(request.getListParameter("filter_path"));
+                isFiltered ? FilterPath.INCLUDE_ALL : FilterPath.parse(request.getParameter("filter_path", ""));
         boolean isPretty = !request.getParameter("pretty", "false").equals("false");
         if ((!isPretty && filter.includesSubtree()) || !contentType.equals(JSON_TYPE) || length == 0) {
             return this;

@@ -1,0 +1,105 @@
+package io.seqstore.node.catalog;
+
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.controller.ControllerClient;
+import io.seqstore.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves names to indices against current metadata, and creates missing write targets. Thread-safe. */
+public final class Catalog {
+    private final MetadataAccess metadataAccess;
+    private final IndexDefinition defaults;
+    private final Map<String, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
+
+    /** Indices, with the metadata version in which they were resolved. */
+    public record ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices) {}
+
+    public Catalog(Settings settings, ControllerClient controller, Transport transport) {
+        metadataAccess = new MetadataAccess(controller, transport);
+        defaults = settings.get(NodeSettings.CLUSTER_CONTROLLERS).isEmpty()
+                ? IndexDefinition.EMPTY.withSetting(IndexSettings.NUMBER_OF_REPLICAS.key(), 0)
+                : IndexDefinition.EMPTY;
+    }
+
+    public MetadataAccess getMetadataAccess() {
+        return metadataAccess;
+    }
+
+    /**
+     * Resolves an expression as {@link IndexResolver} does. Stale metadata would omit new indices from a pattern, alias or
+     * data stream, or report one as missing, so only the name of a known index is resolved without the controller.
+     */
+    public CompletableFuture<ResolvedIndices> resolveIndices(
+            @Nullable String expression, IndexOptions options, Predicate<String> isAllowed) {
+        ClusterMetadata local = metadataAccess.getMetadata();
+        CompletableFuture<ClusterMetadata> current = expression != null && local.findIndex(expression) != null
+                ? CompletableFuture.completedFuture(local)
+                : metadataAccess.fetchReadMetadata();
+        return current.thenApply(metadata -> new ResolvedIndices(
+                metadata, new IndexResolver(metadata, options, isAllowed).resolveIndices(expression)));
+    }
+
+    /** Returns the index that receives the writes to an index, alias or data stream, or null if the name is unused. */
+    public static @Nullable IndexMetadata findWriteIndex(ClusterMetadata metadata, String name) {
+        IndexMetadata index = metadata.findIndex(name);
+        IndexGroup group = index != null ? null : IndexGroup.ENTRIES.findValue(metadata, name);
+        return group == null
+                ? index
+                : metadata.getIndex(group.requireWriteMember(name).indexName());
+    }
+
+    /** Creates an index or data stream, as the templates say, unless the name is in use. Concurrent calls share one attempt. */
+    public CompletableFuture<ClusterMetadata> createWriteTarget(String name) {
+        Consumer<IndexPlanner> creation = planner -> {
+            if (IndexNames.isInUse(planner.getMetadata(), name)) {
+                return;
+            }
+            if (Templates.matchTemplates(planner.getMetadata(), name).target() == Templates.Target.INDEX) {
+                planner.createIndex(name, IndexDefinition.EMPTY);
+            } else {
+                planner.createDataStream(name);
+            }
+        };
+        CompletableFuture<ClusterMetadata> pending = pendingCreations.computeIfAbsent(
+                name, key -> CompletableFuture.supplyAsync(() -> commitPlan(creation), Thread::startVirtualThread));
+        return pending.whenComplete((metadata, failure) -> pendingCreations.remove(name, pending));
+    }
+
+    /** Commits what {@code plan} adds to a planner. It runs again after a conflict. Blocks. */
+    public ClusterMetadata commitPlan(Consumer<IndexPlanner> plan) {
+        return metadataAccess.commitChanges(metadata -> {
+            IndexPlanner planner = new IndexPlanner(metadata, defaults);
+            plan.accept(planner);
+            return planner.buildTransaction();
+        });
+    }
+
+    /** Blocks until every shard of the index accepts writes and has {@code minimumCopies} started copies, or all of them. */
+    public boolean waitForActiveShards(String indexName, int minimumCopies, Duration timeout) {
+        return metadataAccess
+                .waitUntil(
+                        metadata -> {
+                            IndexMetadata index = metadata.findIndex(indexName);
+                            return index == null
+                                    || metadata.getShards(index).stream()
+                                            .map(shard -> ClusterHealth.ofShard(metadata, shard))
+                                            .allMatch(health -> health.status() == ClusterHealth.Status.GREEN
+                                                    || (health.status() == ClusterHealth.Status.YELLOW
+                                                            && health.activeShards() >= minimumCopies));
+                        },
+                        timeout)
+                .isPresent();
+    }
+}

@@ -1,0 +1,104 @@
+package io.seqstore.node.catalog;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.settings.Quantities;
+import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.query.JsonFields;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings, mappings and aliases in a create-index request or a template.
+ *
+ * @param mappings in increasing order of precedence
+ * @param aliases the {@code is_write_index} flag, if any, by alias name
+ */
+public record IndexDefinition(
+        Map<String, String> settings, List<JsonNode> mappings, Map<String, Optional<Boolean>> aliases) {
+    static final IndexDefinition EMPTY = new IndexDefinition(Map.of(), List.of(), Map.of());
+
+    /** Parses an object that has no other keys. */
+    public static IndexDefinition parse(String owner, @Nullable JsonNode body) {
+        if (body == null) {
+            return EMPTY;
+        }
+        JsonFields fields = new JsonFields(owner, body);
+        IndexDefinition definition = readFrom(fields);
+        fields.rejectUnreadKeys();
+        return definition;
+    }
+
+    public static IndexDefinition readFrom(JsonFields fields) {
+        Map<String, String> settings = new TreeMap<>();
+        flattenSettings(getObject(fields, "settings"))
+                .forEach((key, value) -> value.ifPresent(text -> settings.put(IndexSettings.normalizeKey(key), text)));
+        Map<String, Optional<Boolean>> aliases = new TreeMap<>();
+        getObject(fields, "aliases")
+                .forEachEntry(
+                        (name, options) -> aliases.put(name, readAliasOptions(new JsonFields("aliases", options))));
+        return new IndexDefinition(settings, List.of(getObject(fields, "mappings")), aliases);
+    }
+
+    /** Returns {@code is_write_index}, and refuses every other unread option, such as a filter or a routing. */
+    public static Optional<Boolean> readAliasOptions(JsonFields options) {
+        Optional<Boolean> isWriteIndex = options.getParsed(
+                "is_write_index", Optional.empty(), text -> Optional.of(Quantities.parseBoolean(text)));
+        options.getChoice("is_hidden", "false");
+        options.rejectUnreadKeys();
+        return isWriteIndex;
+    }
+
+    /** Flattens nested settings to dotted keys. A JSON null, which resets a setting, gives an empty value. */
+    public static Map<String, Optional<String>> flattenSettings(JsonNode settings) {
+        Map<String, Optional<String>> values = new TreeMap<>();
+        settings.forEachEntry((key, value) -> {
+            if (value.isObject()) {
+                flattenSettings(value).forEach((suffix, text) -> values.put(key + "." + suffix, text));
+            } else {
+                String text = JsonFields.toElements(value).stream()
+                        .map(JsonNode::asText)
+                        .collect(Collectors.joining(","));
+                values.put(key, value.isNull() ? Optional.empty() : Optional.of(text));
+            }
+        });
+        return values;
+    }
+
+    /** Returns the object under {@code key}, or an empty object. */
+    public static JsonNode getObject(JsonFields fields, String key) {
+        JsonNode value = requireNonNullElse(fields.getNode(key), Json.MAPPER.createObjectNode());
+        if (!value.isObject()) {
+            throw JsonFields.createError("[" + key + "] must be an object");
+        }
+        return value;
+    }
+
+    IndexDefinition withOverrides(IndexDefinition overrides) {
+        Map<String, String> mergedSettings = new TreeMap<>(settings);
+        mergedSettings.putAll(overrides.settings);
+        Map<String, Optional<Boolean>> mergedAliases = new TreeMap<>(aliases);
+        mergedAliases.putAll(overrides.aliases);
+        return new IndexDefinition(
+                mergedSettings,
+                Stream.concat(mappings.stream(), overrides.mappings.stream()).toList(),
+                mergedAliases);
+    }
+
+    IndexDefinition withSetting(String key, Object value) {
+        return withOverrides(new IndexDefinition(Map.of(key, value.toString()), List.of(), Map.of()));
+    }
+
+    void validate() {
+        IndexSettings.parse(settings);
+        Mapping.compose(mappings);
+    }
+}

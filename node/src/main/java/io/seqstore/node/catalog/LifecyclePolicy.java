@@ -1,0 +1,104 @@
+package io.seqstore.node.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.settings.Quantities;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.search.query.JsonFields;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of an index lifecycle policy that have an effect here.
+ *
+ * @param deleteAge counts from the rollover, or from the creation of the index if the policy has no rollover
+ */
+public record LifecyclePolicy(
+        @Nullable RolloverConditions rollover, @Nullable Duration deleteAge) {
+    public static final EntryType<JsonNode> ENTRIES = new EntryType<>("lifecycle_policy", JsonNode.class);
+    public static final String POLICY_NAME_KEY = "index.lifecycle.name";
+    public static final Setting<Long> ROLLOVER_DATE =
+            new Setting<>("index.lifecycle.rollover_date", "-1", Long::parseLong);
+
+    /** The policy of the built-in data stream template, until a client stores one of this name. */
+    static final String BUILT_IN_NAME = "logs";
+
+    private static final LifecyclePolicy BUILT_IN = new LifecyclePolicy(
+            RolloverConditions.parse(
+                    Json.MAPPER.createObjectNode().put("max_age", "30d").put("max_primary_shard_size", "50gb")),
+            null);
+
+    /** Validates a policy and returns the JSON to store. */
+    public static JsonNode preparePolicy(ClusterMetadata metadata, String name, ObjectNode body) {
+        JsonFields fields = new JsonFields("lifecycle", body);
+        parse(fields.requireNode("policy"));
+        fields.rejectUnreadKeys();
+        JsonNode previous = ENTRIES.findValue(metadata, name);
+        return body.deepCopy()
+                .put("version", previous == null ? 1 : previous.path("version").asLong() + 1)
+                .put(
+                        "modified_date",
+                        Instant.ofEpochMilli(FaultPoints.getWallClockMillis()).toString());
+    }
+
+    public static List<String> listUsers(ClusterMetadata metadata, String policyName) {
+        return metadata.getIndices().stream()
+                .filter(index -> policyName.equals(index.settings().getValues().get(POLICY_NAME_KEY)))
+                .map(IndexMetadata::name)
+                .toList();
+    }
+
+    /** Returns the policy of {@code index}; without one, a policy that does nothing. */
+    static LifecyclePolicy getPolicy(ClusterMetadata metadata, IndexMetadata index) {
+        String name = index.settings().getValues().getOrDefault(POLICY_NAME_KEY, "");
+        JsonNode stored = ENTRIES.findValue(metadata, name);
+        if (stored != null) {
+            return parse(stored.path("policy"));
+        }
+        return name.equals(BUILT_IN_NAME) ? BUILT_IN : new LifecyclePolicy(null, null);
+    }
+
+    boolean isExpired(IndexMetadata index, long nowMillis) {
+        long rolloverMillis = index.settings().get(ROLLOVER_DATE);
+        return deleteAge != null
+                && (rollover == null || rolloverMillis >= 0)
+                && nowMillis - Math.max(rolloverMillis, index.creationTimeMillis()) >= deleteAge.toMillis();
+    }
+
+    private static LifecyclePolicy parse(JsonNode json) {
+        JsonFields policy = new JsonFields("policy", json);
+        JsonFields phases = new JsonFields("phases", policy.requireNode("phases"));
+        policy.ignoreKeys("_meta", "deprecated");
+        policy.rejectUnreadKeys();
+        RolloverConditions rollover = null;
+        Duration deleteAge = null;
+        for (String phaseName : List.of("hot", "warm", "cold", "delete")) {
+            JsonFields phase = new JsonFields(phaseName, IndexDefinition.getObject(phases, phaseName));
+            Duration minimumAge = phase.getParsed("min_age", Duration.ZERO, Quantities::parseDuration);
+            if (minimumAge.isNegative()) {
+                throw StoreException.ofIllegalArgument("[min_age] of phase [" + phaseName + "] must not be negative");
+            }
+            JsonFields actions = new JsonFields(phaseName + ".actions", IndexDefinition.getObject(phase, "actions"));
+            if (phaseName.equals("hot") && actions.getNode("rollover") != null) {
+                rollover = RolloverConditions.parse(actions.requireNode("rollover"));
+                if (rollover.conditions().isEmpty()) {
+                    throw StoreException.ofIllegalArgument("[rollover] requires a max_* condition");
+                }
+            } else if (phaseName.equals("delete") && actions.getNode("delete") != null) {
+                deleteAge = minimumAge;
+            }
+            actions.ignoreKeys("set_priority", "forcemerge", "shrink", "allocate", "migrate", "unfollow");
+            actions.rejectUnreadKeys();
+            phase.rejectUnreadKeys();
+        }
+        phases.rejectUnreadKeys();
+        return new LifecyclePolicy(rollover, deleteAge);
+    }
+}

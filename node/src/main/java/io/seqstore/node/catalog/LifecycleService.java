@@ -1,0 +1,117 @@
+package io.seqstore.node.catalog;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.common.settings.Settings;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies lifecycle policies periodically. The live node with the lowest name does the work; every step is a conditional
+ * transaction, so two nodes that both consider themselves lowest do no harm.
+ */
+public final class LifecycleService implements AutoCloseable {
+    public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration("indices.lifecycle.poll_interval", "30s");
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LifecycleService.class);
+    private static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
+    private static final Duration SHARD_START_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofVirtual().name("lifecycle").factory());
+    private final String nodeName;
+    private final Catalog catalog;
+    private final RolloverService rolloverService;
+
+    /** Starts polling, unless the interval is 0 or -1. */
+    public LifecycleService(Settings settings, Catalog catalog, RolloverService rolloverService) {
+        this.nodeName = settings.get(NodeSettings.NODE_NAME);
+        this.catalog = catalog;
+        this.rolloverService = rolloverService;
+        long intervalMillis = settings.get(POLL_INTERVAL).toMillis();
+        if (intervalMillis > 0) {
+            scheduler.scheduleWithFixedDelay(
+                    this::applyPolicies, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void applyPolicies() {
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
+        if (metadata.getNodes().stream()
+                .filter(NodeMetadata::isLive)
+                .limit(1)
+                .noneMatch(node -> node.name().equals(nodeName))) {
+            return;
+        }
+        for (IndexMetadata index : metadata.getIndices()) {
+            try {
+                applyPolicy(metadata, index);
+            } catch (RuntimeException failure) {
+                LOGGER.warn(
+                        "lifecycle step for index [{}] failed and will be retried: {}",
+                        index.name(),
+                        StoreException.from(failure).getReason());
+            }
+        }
+    }
+
+    private void applyPolicy(ClusterMetadata metadata, IndexMetadata index) {
+        RolloverConditions conditions =
+                LifecyclePolicy.getPolicy(metadata, index).rollover();
+        String groupName = findWrittenGroup(metadata, index);
+        if (groupName != null && conditions != null) {
+            RolloverService.Result result = rolloverService.rollOverIndex(
+                    new RolloverService.Request(
+                            groupName,
+                            null,
+                            IndexDefinition.EMPTY,
+                            conditions.withDefaultMinimum(),
+                            false,
+                            SHARD_START_TIMEOUT),
+                    name -> true);
+            if (result.isRolledOver()) {
+                LOGGER.info("rolled [{}] over to [{}]: {}", groupName, result.newIndexName(), result.conditions());
+            }
+        } else if (isDeletable(metadata, index, FaultPoints.getWallClockMillis())) {
+            long nowMillis = catalog.getMetadataAccess().fetchEarliestClockMillis();
+            ClusterMetadata committed = catalog.commitPlan(planner -> {
+                IndexMetadata current = planner.getMetadata().findIndex(index.indexId());
+                if (current != null && isDeletable(planner.getMetadata(), current, nowMillis)) {
+                    planner.deleteIndex(current);
+                }
+            });
+            if (committed.findIndex(index.indexId()) == null) {
+                LOGGER.info("deleted index [{}]: it reached the delete phase of its lifecycle policy", index.name());
+            }
+        }
+    }
+
+    private static boolean isDeletable(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
+        return findWrittenGroup(metadata, index) == null
+                && LifecyclePolicy.getPolicy(metadata, index).isExpired(index, nowMillis);
+    }
+
+    /** Returns the data stream or rollover alias whose write index is {@code index}. */
+    private static @Nullable String findWrittenGroup(ClusterMetadata metadata, IndexMetadata index) {
+        String name = index.name().startsWith(IndexNames.BACKING_INDEX_PREFIX)
+                ? IndexNames.getResourceName(index.name())
+                : index.settings().getValues().getOrDefault(ROLLOVER_ALIAS_KEY, "");
+        IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
+        return group != null && group.hasWriteIndex(index.name()) ? name : null;
+    }
+
+    @Override
+    public void close() {
+        scheduler.shutdownNow();
+    }
+}

@@ -1,0 +1,166 @@
+package io.seqstore.rest;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.node.Node;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.LifecycleService;
+import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.rest.cat.CatEndpoints;
+import io.seqstore.rest.cluster.HealthEndpoint;
+import io.seqstore.rest.cluster.InfoEndpoints;
+import io.seqstore.rest.cluster.NodeStatistics;
+import io.seqstore.rest.cluster.StatisticsEndpoints;
+import io.seqstore.rest.document.GetEndpoints;
+import io.seqstore.rest.document.WriteEndpoints;
+import io.seqstore.rest.http.HttpLimits;
+import io.seqstore.rest.http.HttpServer;
+import io.seqstore.rest.http.HttpServices;
+import io.seqstore.rest.http.HttpStatistics;
+import io.seqstore.rest.http.MemoryBudget;
+import io.seqstore.rest.http.RequestFilter;
+import io.seqstore.rest.http.Router;
+import io.seqstore.rest.indices.AliasEndpoints;
+import io.seqstore.rest.indices.DataStreamEndpoints;
+import io.seqstore.rest.indices.IndexEndpoints;
+import io.seqstore.rest.indices.ReplicationEndpoints;
+import io.seqstore.rest.indices.TemplateEndpoints;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The composition root of a process: one node and its HTTP interface. */
+public final class Server implements AutoCloseable {
+    public static final List<Setting<?>> SETTINGS = Stream.<List<Setting<?>>>of(
+                    Node.SETTINGS,
+                    HttpLimits.ALL,
+                    List.of(InfoEndpoints.COMPATIBLE_VERSION, LifecycleService.POLL_INTERVAL))
+            .flatMap(List::stream)
+            .toList();
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+    private static final long JOIN_WAIT_SECONDS = 3;
+
+    private final Node node;
+    private final ExecutorService workers;
+    private final LifecycleService lifecycle;
+    private final HttpServer httpServer;
+    private final CompletableFuture<Boolean> membership = new CompletableFuture<>();
+
+    /** Validates {@code settings} and returns once the node listens for HTTP. It joins its cluster in the background. */
+    public static Server start(Settings settings) throws IOException {
+        settings.validate(SETTINGS);
+        Node node = Node.start(settings, null);
+        try {
+            return new Server(node);
+        } catch (IOException | RuntimeException failure) {
+            node.close();
+            throw failure;
+        }
+    }
+
+    private Server(Node node) throws IOException {
+        this.node = node;
+        Settings settings = node.getSettings();
+        workers = Executors.newFixedThreadPool(
+                settings.get(NodeSettings.NODE_PROCESSORS),
+                Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
+        Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
+        RolloverService rollover = new RolloverService(catalog, node.getAdminService());
+        HttpLimits limits = HttpLimits.from(settings);
+        HttpServices services = new HttpServices(
+                new Router(),
+                requireMembership(RequestFilter.ALLOW_ALL),
+                limits,
+                new MemoryBudget(limits.maxInFlightBytes()),
+                workers,
+                new HttpStatistics());
+        registerEndpoints(services, catalog, rollover);
+        InetSocketAddress address =
+                new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
+        httpServer = new HttpServer(address, node.getTransport().getEventLoopGroup(), null, services);
+        lifecycle = new LifecycleService(settings, catalog, rollover);
+        node.joinCluster(getHttpEndpoint()).thenRun(() -> membership.complete(true));
+        LOGGER.info("node [{}] serves HTTP on {}", node.getName(), getHttpEndpoint());
+    }
+
+    private void registerEndpoints(HttpServices services, Catalog catalog, RolloverService rollover) {
+        Router router = services.router();
+        MetadataAccess metadataAccess = catalog.getMetadataAccess();
+        NodeStatistics nodeStatistics = new NodeStatistics(node, services.statistics());
+        HealthEndpoint health = new HealthEndpoint(
+                node.getSettings().get(NodeSettings.CLUSTER_NAME), metadataAccess, this::waitForMembership);
+        health.register(router);
+        new WriteEndpoints(
+                        catalog,
+                        node.getWriteService(),
+                        shards -> CompletableFuture.completedFuture(shards),
+                        workers,
+                        services.limits().maxDocumentBytes())
+                .register(router);
+        new GetEndpoints(metadataAccess, node.getGetService()).register(router);
+        new IndexEndpoints(catalog, indices -> Map.of()).register(router);
+        new AliasEndpoints(catalog).register(router);
+        new TemplateEndpoints(metadataAccess).register(router);
+        new DataStreamEndpoints(catalog, rollover).register(router);
+        new ReplicationEndpoints(catalog, node.getAdminService()).register(router);
+        new InfoEndpoints(node.getSettings(), metadataAccess).register(router);
+        new StatisticsEndpoints(node, catalog, nodeStatistics).register(router);
+        new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
+    }
+
+    /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */
+    private RequestFilter requireMembership(RequestFilter next) {
+        return (request, privilege) -> switch (privilege) {
+            case READ, WRITE, ADMIN -> waitForMembership().thenCompose(joined -> next.authenticate(request, privilege));
+            default -> next.authenticate(request, privilege);
+        };
+    }
+
+    private CompletableFuture<?> waitForMembership() {
+        return membership.isDone()
+                ? membership
+                : membership
+                        .copy()
+                        .orTimeout(JOIN_WAIT_SECONDS, TimeUnit.SECONDS)
+                        .exceptionally(timeout -> {
+                            throw new StoreException(
+                                    503,
+                                    "master_not_discovered_exception",
+                                    "node [" + node.getName() + "] has not joined its cluster");
+                        });
+    }
+
+    public Endpoint getHttpEndpoint() {
+        return new Endpoint(
+                NodeSettings.getPublishHost(node.getSettings()),
+                httpServer.getAddress().getPort());
+    }
+
+    /** Completes with the cause if the node cannot continue, in which case the process must exit. */
+    public CompletableFuture<Throwable> getFatalFailure() {
+        return node.getFatalFailure();
+    }
+
+    /** Hands off the node's primaries, finishes the requests in progress, and stops. */
+    @Override
+    public void close() {
+        lifecycle.close();
+        node.leaveCluster();
+        httpServer.close();
+        node.close();
+        workers.shutdown();
+    }
+}

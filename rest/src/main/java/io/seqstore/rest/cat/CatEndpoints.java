@@ -1,0 +1,188 @@
+package io.seqstore.rest.cat;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.node.Node;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.rest.cat.CatTable.Bytes;
+import io.seqstore.rest.cluster.HealthEndpoint;
+import io.seqstore.rest.cluster.NodeStatistics;
+import io.seqstore.rest.cluster.StatisticsEndpoints;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.rest.indices.IndexParameters;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Routes the {@code _cat} endpoints, and builds the tables about the cluster, its nodes and its aliases. */
+public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, NodeStatistics nodeStatistics) {
+    private static final CatTable<NodeRow> NODES = new CatTable<NodeRow>()
+            .addColumn("ip,i", row -> row.member.transportEndpoint().host())
+            .addColumn("heap.percent,hp", row -> row.readNumber("/jvm/mem/heap_used_percent"))
+            .addColumn("cpu", row -> row.readNumber("/os/cpu/percent"))
+            .addColumn("load_1m,l", row -> row.readNumber("/os/cpu/load_average/1m"))
+            .addColumn(
+                    "node.role,r,role",
+                    row -> StatisticsEndpoints.listRoles(row.member).stream()
+                            .map(role -> role.substring(0, 1))
+                            .collect(Collectors.joining()))
+            .addColumn("master,m", row -> row.isLeader ? "*" : "-")
+            .addColumn("rack", row -> row.member.rack())
+            .addColumn("name,n,id", row -> row.member.name())
+            .addOptionalColumn(
+                    "http_address,http", row -> row.member.descriptor().httpEndpoint())
+            .addOptionalColumn("state", row -> row.member.state())
+            .addOptionalColumn("incarnation", row -> row.member.incarnation())
+            .addOptionalColumn("shards", row -> row.readNumber("/indices/shard_stats/total_count"))
+            .addOptionalColumn("heap.current,hc", row -> row.readBytes("/jvm/mem/heap_used_in_bytes"))
+            .addOptionalColumn("heap.max,hm", row -> row.readBytes("/jvm/mem/heap_max_in_bytes"))
+            .addOptionalColumn("disk.avail,d", row -> row.readBytes("/fs/total/available_in_bytes"))
+            .addOptionalColumn("disk.total,dt", row -> row.readBytes("/fs/total/total_in_bytes"))
+            .addOptionalColumn(
+                    "uptime,u",
+                    row -> row.readNumber("/jvm/uptime_in_millis")
+                            .map(millis -> Duration.ofMillis(millis.longValue())));
+
+    private static final CatTable<NodeMetadata> LEADER = new CatTable<NodeMetadata>()
+            .addColumn("id", NodeMetadata::name)
+            .addColumn("host,h", member -> member.transportEndpoint().host())
+            .addColumn("ip", member -> member.transportEndpoint().host())
+            .addColumn("node,n", NodeMetadata::name);
+
+    private static final CatTable<AliasRow> ALIASES = new CatTable<AliasRow>()
+            .addColumn("alias,a", AliasRow::alias)
+            .addColumn("index,i,idx", row -> row.member.indexName())
+            .addColumn("is_write_index,w", row -> Objects.toString(row.member.isWriteIndex(), "-"));
+
+    private record AliasRow(String alias, IndexGroup.Member member) {}
+
+    private record NodeRow(NodeMetadata member, boolean isLeader, Optional<JsonNode> statistics) {
+        Optional<Number> readNumber(String pointer) {
+            return statistics.map(values -> values.at(pointer).numberValue());
+        }
+
+        Optional<Bytes> readBytes(String pointer) {
+            return readNumber(pointer).map(byteCount -> new Bytes(byteCount.longValue()));
+        }
+    }
+
+    public void register(Router router) {
+        addTableRoute(router, Privilege.AUTHENTICATED, "/_cat/health").handleBlocking(this::renderHealth);
+        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/nodes")
+                .acceptParameters("full_id")
+                .handleBlocking(this::renderNodes);
+        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/master").handleBlocking(this::renderLeader);
+        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/aliases", "/_cat/aliases/{name}")
+                .handleBlocking(this::renderAliases);
+        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/shards", "/_cat/shards/{index}")
+                .handleBlocking(request -> fetchCopyTables(request).renderShards(request));
+        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/recovery", "/_cat/recovery/{index}")
+                .acceptParameters("active_only")
+                .handleBlocking(request -> fetchCopyTables(request).renderRecoveries(request));
+        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/indices", "/_cat/indices/{index}")
+                .acceptParameters("health")
+                .handleBlocking(request -> fetchCopyTables(request).renderIndices(request));
+    }
+
+    private static Router.RouteBuilder addTableRoute(Router router, Privilege privilege, String... paths) {
+        return router.addRoute(privilege, "GET", paths)
+                .acceptParameters(CatTable.PARAMETERS)
+                .acceptParameters(IndexParameters.READ_PARAMETERS);
+    }
+
+    private CopyTables fetchCopyTables(RestRequest request) {
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveAllIndices(catalog, request);
+        return new CopyTables(
+                resolved.metadata(),
+                resolved.indices(),
+                node.getAdminService().getCopyStatistics(resolved.indices()).join());
+    }
+
+    /** rsyslog stops sending while this fails, so it answers without a controller quorum, as writes do. */
+    private RestResponse renderHealth(RestRequest request) {
+        ClusterMetadata metadata =
+                catalog.getMetadataAccess().fetchReadMetadata().join();
+        Instant now = Instant.ofEpochMilli(FaultPoints.getWallClockMillis());
+        return new CatTable<JsonNode>()
+                .addColumn("epoch,t", row -> now.getEpochSecond())
+                .addColumn(
+                        "timestamp,ts",
+                        row -> DateTimeFormatter.ofPattern("HH:mm:ss").format(now.atOffset(ZoneOffset.UTC)))
+                .addColumn("cluster,cl", row -> row.get("cluster_name").asText())
+                .addColumn("status,st", row -> row.get("status").asText())
+                .addColumn("node.total,nt", row -> row.get("number_of_nodes"))
+                .addColumn("node.data,nd", row -> row.get("number_of_data_nodes"))
+                .addColumn("shards,sh", row -> row.get("active_shards"))
+                .addColumn("pri,p", row -> row.get("active_primary_shards"))
+                .addColumn("relo,r", row -> row.get("relocating_shards"))
+                .addColumn("init,i", row -> row.get("initializing_shards"))
+                .addColumn("unassign,u", row -> row.get("unassigned_shards"))
+                .addColumn(
+                        "active_shards_percent,asp",
+                        row -> String.format(
+                                Locale.ROOT,
+                                "%.1f%%",
+                                row.get("active_shards_percent_as_number").asDouble()))
+                .renderRows(request, List.of(health.renderHealth(metadata, metadata.getIndices())));
+    }
+
+    private RestResponse renderNodes(RestRequest request) throws IOException {
+        List<NodeMetadata> members = catalog.getMetadataAccess().fetchReadMetadata().join().getNodes().stream()
+                .filter(NodeMetadata::isReachable)
+                .toList();
+        Map<String, ObjectNode> statistics = nodeStatistics.fetchStatistics(members);
+        String leaderName = node.getController().getLeaderName();
+        return NODES.renderRows(
+                request,
+                members.stream()
+                        .map(member -> new NodeRow(
+                                member,
+                                member.name().equals(leaderName),
+                                Optional.ofNullable(statistics.get(member.name()))))
+                        .toList());
+    }
+
+    private RestResponse renderLeader(RestRequest request) {
+        ClusterMetadata metadata =
+                catalog.getMetadataAccess().fetchConfirmedMetadata().join();
+        NodeMetadata leader =
+                metadata.findNode(requireNonNullElse(node.getController().getLeaderName(), ""));
+        if (leader == null) {
+            throw new StoreException(503, "master_not_discovered_exception", "no controller leader has registered");
+        }
+        return LEADER.renderRows(request, List.of(leader));
+    }
+
+    private RestResponse renderAliases(RestRequest request) {
+        List<String> patterns = List.of(request.getParameter("name", "*").split(","));
+        List<AliasRow> rows = new ArrayList<>();
+        IndexGroup.ENTRIES
+                .getValues(catalog.getMetadataAccess().fetchReadMetadata().join())
+                .forEach((name, group) -> {
+                    if (!group.isDataStream() && Wildcards.matchesAny(patterns, name)) {
+                        group.members().forEach(member -> rows.add(new AliasRow(name, member)));
+                    }
+                });
+        return ALIASES.renderRows(request, rows);
+    }
+}

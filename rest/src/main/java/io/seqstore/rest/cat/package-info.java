@@ -1,0 +1,2 @@
+/** The tabular {@code _cat} endpoints. */
+package io.seqstore.rest.cat;

@@ -1,0 +1,188 @@
+package io.seqstore.rest.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.rest.indices.IndexParameters;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code _cluster/health}.
+ *
+ * @param membership completes once this node has joined, since older metadata may show its previous process as in sync
+ */
+public record HealthEndpoint(
+        String clusterName, MetadataAccess metadataAccess, Supplier<CompletableFuture<?>> membership) {
+    private static final Pattern NODE_COUNT = Pattern.compile("(>=|<=|>|<|ge|le|gt|lt|)\\(?(\\d+)\\)?");
+
+    public void register(Router router) {
+        router.addRoute(Privilege.AUTHENTICATED, "GET", "/_cluster/health", "/_cluster/health/{index}")
+                .acceptParameters("wait_for_status", "wait_for_nodes", "wait_for_active_shards", "wait_for_events")
+                .acceptParameters("wait_for_no_relocating_shards", "wait_for_no_initializing_shards")
+                .acceptParameters("timeout", "master_timeout", "level", "local")
+                .handleBlocking(this::getHealth);
+    }
+
+    private RestResponse getHealth(RestRequest request) {
+        String level = request.getChoiceParameter("level", "cluster", "indices", "shards");
+        Predicate<ClusterMetadata> condition = parseCondition(request);
+        membership.get().join();
+        ClusterMetadata metadata = request.getBooleanParameter("local", false)
+                ? metadataAccess.getMetadata()
+                : metadataAccess.fetchConfirmedMetadata().join();
+        Optional<ClusterMetadata> satisfying = condition.test(metadata)
+                ? Optional.of(metadata)
+                : metadataAccess.waitUntil(condition, IndexParameters.getTimeout(request));
+        metadata = satisfying.orElseGet(metadataAccess::getMetadata);
+        List<IndexMetadata> indices = findIndices(metadata, request);
+        ObjectNode response =
+                renderHealth(metadata, requireNonNullElse(indices, List.of())).put("timed_out", satisfying.isEmpty());
+        if (indices == null) {
+            response.put("status", "red");
+        } else if (!level.equals("cluster")) {
+            ObjectNode descriptions = response.putObject("indices");
+            for (IndexMetadata index : indices) {
+                if (request.isIndexAllowed(IndexNames.getResourceName(index.name()))) {
+                    descriptions.set(index.name(), renderIndex(metadata, index, level.equals("shards")));
+                }
+            }
+        }
+        return RestResponse.ofJson(satisfying.isEmpty() ? 408 : 200, response);
+    }
+
+    /** Returns null if a named index does not exist. */
+    private static @Nullable List<IndexMetadata> findIndices(ClusterMetadata metadata, RestRequest request) {
+        String expression = request.getParameter("index");
+        try {
+            return expression == null
+                    ? List.copyOf(metadata.getIndices())
+                    : new IndexResolver(metadata, new IndexOptions(false, true, true, true), request::isIndexAllowed)
+                            .resolveIndices(expression);
+        } catch (StoreException failure) {
+            if (failure.getStatus() == 404) {
+                return null;
+            }
+            throw failure;
+        }
+    }
+
+    private static Predicate<ClusterMetadata> parseCondition(RestRequest request) {
+        ClusterHealth.Status worstStatus =
+                ClusterHealth.Status.valueOf(request.getChoiceParameter("wait_for_status", "red", "yellow", "green")
+                        .toUpperCase(Locale.ROOT));
+        LongPredicate nodeCondition =
+                request.parseParameter("wait_for_nodes", count -> true, HealthEndpoint::parseNodeCondition);
+        boolean requiresAllShards =
+                request.getParameter("wait_for_active_shards", "").equals("all");
+        int minimumActiveShards = requiresAllShards ? 0 : request.getIntParameter("wait_for_active_shards", 0);
+        boolean allowsRelocating = !request.getBooleanParameter("wait_for_no_relocating_shards", false);
+        boolean allowsInitializing = !request.getBooleanParameter("wait_for_no_initializing_shards", false);
+        return metadata -> {
+            List<IndexMetadata> indices = findIndices(metadata, request);
+            if (indices == null
+                    || !nodeCondition.test(listReachableNodes(metadata).count())) {
+                return false;
+            }
+            ClusterHealth health = ClusterHealth.ofIndices(metadata, indices);
+            return health.status().compareTo(requiresAllShards ? ClusterHealth.Status.GREEN : worstStatus) <= 0
+                    && health.activeShards() >= minimumActiveShards
+                    && (allowsRelocating || health.relocatingShards() == 0)
+                    && (allowsInitializing || health.initializingShards() == 0);
+        };
+    }
+
+    private static LongPredicate parseNodeCondition(String text) {
+        Matcher matcher = NODE_COUNT.matcher(text);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("expected a count such as 3 or >=3");
+        }
+        int expected = Integer.parseInt(matcher.group(2));
+        return switch (matcher.group(1)) {
+            case ">=", "ge" -> count -> count >= expected;
+            case "<=", "le" -> count -> count <= expected;
+            case ">", "gt" -> count -> count > expected;
+            case "<", "lt" -> count -> count < expected;
+            default -> count -> count == expected;
+        };
+    }
+
+    private static Stream<NodeMetadata> listReachableNodes(ClusterMetadata metadata) {
+        return metadata.getNodes().stream().filter(NodeMetadata::isReachable);
+    }
+
+    public ObjectNode renderHealth(ClusterMetadata metadata, Collection<IndexMetadata> indices) {
+        ClusterHealth health = ClusterHealth.ofIndices(metadata, indices);
+        return Json.MAPPER
+                .createObjectNode()
+                .put("cluster_name", clusterName)
+                .<ObjectNode>setAll(renderCounts(
+                        health,
+                        indices.stream().mapToInt(IndexMetadata::getShardCount).sum()))
+                .put("number_of_nodes", listReachableNodes(metadata).count())
+                .put(
+                        "number_of_data_nodes",
+                        listReachableNodes(metadata)
+                                .filter(node -> node.descriptor().hasDataRole())
+                                .count())
+                .put("delayed_unassigned_shards", health.delayedUnassignedShards())
+                // The Java client requires these three, which describe queues that do not exist here.
+                .put("number_of_pending_tasks", 0)
+                .put("number_of_in_flight_fetch", 0)
+                .put("task_max_waiting_in_queue_millis", 0)
+                .put("active_shards_percent_as_number", health.getActiveShardsPercent());
+    }
+
+    private static ObjectNode renderIndex(ClusterMetadata metadata, IndexMetadata index, boolean includeShards) {
+        ObjectNode description = renderCounts(ClusterHealth.ofIndices(metadata, List.of(index)), index.getShardCount())
+                .put("number_of_shards", index.getShardCount())
+                .put("number_of_replicas", index.settings().getReplicaCount());
+        if (includeShards) {
+            ObjectNode shards = description.putObject("shards");
+            for (ShardMetadata shard : metadata.getShards(index)) {
+                shards.set(
+                        Integer.toString(shard.shardId().shardNumber()),
+                        renderCounts(ClusterHealth.ofShard(metadata, shard), 1)
+                                .put("primary_active", metadata.hasStartedPrimary(shard)));
+            }
+        }
+        return description;
+    }
+
+    private static ObjectNode renderCounts(ClusterHealth health, int shardCount) {
+        return Json.MAPPER
+                .createObjectNode()
+                .put("status", health.status().name().toLowerCase(Locale.ROOT))
+                .put("active_primary_shards", health.activePrimaryShards())
+                .put("active_shards", health.activeShards())
+                .put("relocating_shards", health.relocatingShards())
+                .put("initializing_shards", health.initializingShards())
+                .put("unassigned_shards", health.unassignedShards())
+                .put("unassigned_primary_shards", shardCount - health.activePrimaryShards());
+    }
+}

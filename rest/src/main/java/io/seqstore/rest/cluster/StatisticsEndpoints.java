@@ -1,0 +1,210 @@
+package io.seqstore.rest.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.node.Node;
+import io.seqstore.node.admin.CopyCounts;
+import io.seqstore.node.admin.CopyStatistics;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.rest.indices.IndexParameters;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Node information, node statistics and index statistics. A node's name is also its id. */
+public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nodeStatistics) {
+    private static final List<String> INFO_SECTIONS = List.of("http", "transport");
+
+    public void register(Router router) {
+        router.addRoute(
+                        Privilege.AUTHENTICATED,
+                        "GET",
+                        "/_nodes",
+                        "/_nodes/http",
+                        "/_nodes/{nodes}",
+                        "/_nodes/{nodes}/{metrics}")
+                .acceptParameters("timeout")
+                .handleBlocking(this::getNodeInfo);
+        router.addRoute(
+                        Privilege.CLUSTER_MONITOR,
+                        "GET",
+                        "/_nodes/stats",
+                        "/_nodes/stats/{metrics}",
+                        "/_nodes/{nodes}/stats",
+                        "/_nodes/{nodes}/stats/{metrics}")
+                .acceptParameters("timeout")
+                .handleBlocking(this::getNodeStatistics);
+        router.addRoute(
+                        Privilege.CLUSTER_MONITOR,
+                        "GET",
+                        "/_stats",
+                        "/_stats/{metrics}",
+                        "/{index}/_stats",
+                        "/{index}/_stats/{metrics}")
+                .acceptParameters(IndexOptions.PARAMETERS)
+                .acceptParameters("level")
+                .handleBlocking(this::getIndexStatistics);
+    }
+
+    private RestResponse getNodeInfo(RestRequest request) {
+        List<String> omittedSections = listOmittedSections(request, INFO_SECTIONS);
+        List<NodeMetadata> nodes = selectNodes(request);
+        Map<String, ObjectNode> details = new HashMap<>();
+        for (NodeMetadata member : nodes) {
+            ObjectNode info = Json.MAPPER
+                    .createObjectNode()
+                    .put("version", node.getSettings().get(InfoEndpoints.COMPATIBLE_VERSION));
+            info.putObject("http")
+                    .put("publish_address", member.descriptor().httpEndpoint().toString());
+            info.putObject("transport")
+                    .put("publish_address", member.transportEndpoint().toString());
+            details.put(member.name(), info);
+        }
+        return renderNodes(nodes, details, omittedSections);
+    }
+
+    private RestResponse getNodeStatistics(RestRequest request) throws IOException {
+        List<String> omittedSections = listOmittedSections(request, NodeStatistics.SECTIONS);
+        List<NodeMetadata> nodes = selectNodes(request);
+        return renderNodes(nodes, nodeStatistics.fetchStatistics(nodes), omittedSections);
+    }
+
+    private static List<String> listOmittedSections(RestRequest request, List<String> sections) {
+        List<String> requested = request.getListParameter("metrics");
+        if (requested.isEmpty() || requested.contains("_all")) {
+            return List.of();
+        }
+        if (!sections.containsAll(requested)) {
+            throw StoreException.ofIllegalArgument(
+                    "metrics " + requested + " are not all supported; expected any of " + sections);
+        }
+        return sections.stream().filter(section -> !requested.contains(section)).toList();
+    }
+
+    private List<NodeMetadata> selectNodes(RestRequest request) {
+        List<String> patterns = Arrays.stream(request.getParameter("nodes", "*").split(","))
+                .map(selector -> switch (selector) {
+                    case "_all" -> "*";
+                    case "_local" -> node.getName();
+                    case "_master" -> requireNonNullElse(node.getController().getLeaderName(), "");
+                    case String attribute
+                    when attribute.contains(":") ->
+                        throw StoreException.ofIllegalArgument("node selector [" + attribute + "] is not supported");
+                    default -> selector;
+                })
+                .toList();
+        return catalog.getMetadataAccess().fetchReadMetadata().join().getNodes().stream()
+                .filter(member -> member.isReachable() && Wildcards.matchesAny(patterns, member.name()))
+                .toList();
+    }
+
+    private RestResponse renderNodes(
+            List<NodeMetadata> nodes, Map<String, ObjectNode> details, List<String> omittedSections) {
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        response.putObject("_nodes")
+                .put("total", nodes.size())
+                .put("successful", details.size())
+                .put("failed", nodes.size() - details.size());
+        ObjectNode descriptions = response.put(
+                        "cluster_name", node.getSettings().get(NodeSettings.CLUSTER_NAME))
+                .putObject("nodes");
+        for (NodeMetadata member : nodes) {
+            ObjectNode detail = details.get(member.name());
+            if (detail != null) {
+                descriptions
+                        .putObject(member.name())
+                        .put("name", member.name())
+                        .put("transport_address", member.transportEndpoint().toString())
+                        .put("host", member.transportEndpoint().host())
+                        .put("ip", member.transportEndpoint().host())
+                        .putPOJO("roles", listRoles(member))
+                        .putPOJO("attributes", Map.of("rack", member.rack()))
+                        .setAll(detail.remove(omittedSections));
+            }
+        }
+        return RestResponse.ofJson(response);
+    }
+
+    /** Returns Elasticsearch's names for the roles, in which a controller is a master. */
+    public static List<String> listRoles(NodeMetadata member) {
+        return Stream.of("data", "master")
+                .filter(role -> role.equals("data")
+                        ? member.descriptor().hasDataRole()
+                        : member.descriptor().hasControllerRole())
+                .toList();
+    }
+
+    private RestResponse getIndexStatistics(RestRequest request) {
+        String level = request.getChoiceParameter("level", "indices", "cluster", "shards");
+        List<String> omittedSections =
+                listOmittedSections(request, List.of("docs", "shard_stats", "store", "indexing", "merges"));
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        List<CopyStatistics> copies =
+                node.getAdminService().getCopyStatistics(resolved.indices()).join();
+        int totalCopyCount = resolved.indices().stream()
+                .mapToInt(index -> index.getShardCount() * index.settings().getCopyCount())
+                .sum();
+        ObjectNode response =
+                Json.MAPPER.createObjectNode().putPOJO("_shards", new CopyCounts(totalCopyCount, copies.size(), 0));
+        addTotals(response.putObject("_all"), copies, omittedSections);
+        if (level.equals("cluster")) {
+            return RestResponse.ofJson(response);
+        }
+        Map<Long, List<CopyStatistics>> copiesByIndexId = copies.stream()
+                .collect(Collectors.groupingBy(copy -> copy.status().shardId().indexId()));
+        ObjectNode descriptions = response.putObject("indices");
+        for (IndexMetadata index : resolved.indices()) {
+            List<CopyStatistics> indexCopies = copiesByIndexId.getOrDefault(index.indexId(), List.of());
+            ObjectNode description = descriptions.putObject(index.name()).put("uuid", Long.toString(index.indexId()));
+            addTotals(description, indexCopies, omittedSections);
+            if (level.equals("shards")) {
+                ObjectNode shards = description.putObject("shards");
+                indexCopies.forEach(copy -> shards.withArrayProperty(
+                                Integer.toString(copy.status().shardId().shardNumber()))
+                        .add(renderCopy(copy).remove(omittedSections)));
+            }
+        }
+        return RestResponse.ofJson(response);
+    }
+
+    private static void addTotals(ObjectNode target, List<CopyStatistics> copies, List<String> omittedSections) {
+        target.set(
+                "primaries",
+                NodeStatistics.sumCopies(copies.stream()
+                                .filter(copy -> copy.status().primary())
+                                .toList())
+                        .remove(omittedSections));
+        target.set("total", NodeStatistics.sumCopies(copies).remove(omittedSections));
+    }
+
+    private static ObjectNode renderCopy(CopyStatistics copy) {
+        ObjectNode description = NodeStatistics.sumCopies(List.of(copy));
+        description
+                .putObject("routing")
+                .put("state", copy.status().inSync() ? "STARTED" : "INITIALIZING")
+                .put("primary", copy.status().primary())
+                .put("node", copy.nodeName());
+        description
+                .putObject("seq_no")
+                .put("max_seq_no", copy.status().maxSeqNo())
+                .put("local_checkpoint", copy.status().localCheckpoint())
+                .put("global_checkpoint", copy.status().globalCheckpoint());
+        return description;
+    }
+}

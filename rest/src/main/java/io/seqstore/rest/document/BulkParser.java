@@ -1,0 +1,182 @@
+package io.seqstore.rest.document;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.rest.http.RequestBody;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits and validates a bulk body in one pass. A malformed action line fails the request, because the lines after it
+ * cannot be interpreted. Every other problem fails only its item.
+ */
+final class BulkParser {
+    /** An item's share of the bookkeeping and of the response. */
+    private static final int MEMORY_BYTES_PER_ITEM = 400;
+
+    private static final int ITEMS_PER_RESERVATION = 256;
+    private static final Map<String, WriteAction> ACTIONS = Map.of(
+            "index",
+            WriteAction.INDEX,
+            "create",
+            WriteAction.CREATE,
+            "update",
+            WriteAction.UPDATE,
+            "delete",
+            WriteAction.DELETE);
+    /** An update is atomic on its primary, so it never needs {@code retry_on_conflict}. */
+    private static final Set<String> OTHER_FIELD_NAMES = Set.of("_index", "_id", "_type", "retry_on_conflict");
+
+    private final RequestBody body;
+    private final Function<String, @Nullable String> parameters;
+    private final byte[] bytes;
+    private final int end;
+    private final JsonValidator validator;
+    private final ActionLineCache recentLines;
+    private final WriteItems items;
+    private int position;
+
+    /** @param parameters the request's parameters, which are the defaults of its items */
+    BulkParser(RequestBody body, Function<String, @Nullable String> parameters, int maxDocumentBytes) {
+        this.body = body;
+        this.parameters = parameters;
+        bytes = body.getArray();
+        position = body.getOffset();
+        end = position + body.getLength();
+        validator = new JsonValidator(bytes, end, true);
+        recentLines = new ActionLineCache(bytes, end);
+        items = new WriteItems(bytes, maxDocumentBytes);
+    }
+
+    WriteItems parseItems() {
+        while (position < end) {
+            parseItem();
+        }
+        if (items.getItemCount() == 0) {
+            throw WriteHeader.createValidationError("the bulk request has no items");
+        }
+        return items;
+    }
+
+    private void parseItem() {
+        WriteHeader header = recentLines.matchLine(position);
+        if (header != null) {
+            position = recentLines.getMatchEnd();
+        } else {
+            header = parseActionLine();
+            if (header == null) {
+                return;
+            }
+        }
+        if (header.action() == WriteAction.DELETE) {
+            items.addItem(header, 0, 0);
+        } else {
+            parseSource(header);
+        }
+        if (items.getItemCount() % ITEMS_PER_RESERVATION == 0) {
+            body.reserveMemory((long) ITEMS_PER_RESERVATION * MEMORY_BYTES_PER_ITEM);
+        }
+    }
+
+    private void parseSource(WriteHeader header) {
+        int start = Math.min(position, end);
+        try {
+            int lineEnd = validator.validateDocument(start);
+            items.addItem(header, start, lineEnd - start - (bytes[lineEnd - 1] == '\r' ? 1 : 0));
+            position = lineEnd + 1;
+        } catch (StoreException invalid) {
+            items.addFailure(header, invalid);
+            position = body.findLineEnd(start) + 1;
+        }
+    }
+
+    /** Returns null for a blank line. */
+    private @Nullable WriteHeader parseActionLine() {
+        int start = position;
+        position = body.findLineEnd(start) + 1;
+        try (JsonParser parser = Json.MAPPER.createParser(bytes, start, position - 1 - start)) {
+            JsonToken first =
+                    parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
+            if (first == null) {
+                return null;
+            }
+            String actionName = first == JsonToken.START_OBJECT ? parser.nextFieldName() : null;
+            WriteAction action = actionName == null ? null : ACTIONS.get(actionName);
+            if (action == null || parser.nextToken() != JsonToken.START_OBJECT) {
+                throw createMalformedLineError(
+                        "expected an object under [create], [delete], [index] or [update], found key [" + actionName
+                                + "]");
+            }
+            Map<String, String> fields = new HashMap<>();
+            int idOffset = readFields(parser, fields);
+            if (parser.nextToken() != JsonToken.END_OBJECT || parser.nextToken() != null) {
+                throw createMalformedLineError("expected the end of the line after action [" + actionName + "]");
+            }
+            WriteHeader header = createHeader(action, fields);
+            recentLines.addLine(header, start, idOffset < 0 ? -1 : start + idOffset + 1, position);
+            return header;
+        } catch (IOException failure) {
+            throw createMalformedLineError(
+                    failure instanceof JsonProcessingException invalid
+                            ? invalid.getOriginalMessage()
+                            : failure.toString());
+        }
+    }
+
+    /**
+     * Reads an action's fields, omitting nulls and empty objects. No structured value is supported, so its key is stored
+     * with a suffix that makes it unknown.
+     *
+     * @return the offset in the line of the opening quote of {@code _id}, or -1
+     */
+    private static int readFields(JsonParser parser, Map<String, String> fields) throws IOException {
+        int idOffset = -1;
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            JsonToken value = parser.nextToken();
+            long valueOffset = parser.currentTokenLocation().getByteOffset();
+            if (value.isStructStart()) {
+                if (parser.skipChildren().currentTokenLocation().getByteOffset() != valueOffset + 1
+                        || !name.equals("dynamic_templates")) {
+                    fields.put(name + ": " + value.asString() + "...", "");
+                }
+            } else if (value != JsonToken.VALUE_NULL) {
+                fields.put(name.equals("_routing") ? "routing" : name, parser.getText());
+                if (value == JsonToken.VALUE_STRING && name.equals("_id")) {
+                    idOffset = (int) valueOffset;
+                }
+            }
+        }
+        return idOffset;
+    }
+
+    private WriteHeader createHeader(WriteAction action, Map<String, String> fields) {
+        String indexName = fields.getOrDefault("_index", requireNonNullElse(parameters.apply("index"), ""));
+        for (String name : fields.keySet()) {
+            if (!OTHER_FIELD_NAMES.contains(name) && !WriteHeader.OPTION_NAMES.contains(name)) {
+                StoreException failure =
+                        StoreException.ofIllegalArgument("bulk action parameter [" + name + "] is not supported");
+                return WriteItems.createFailedHeader(action, indexName, fields.get("_id"), failure);
+            }
+        }
+        return items.createHeader(
+                action,
+                indexName,
+                fields.get("_id"),
+                name -> fields.containsKey(name) ? fields.get(name) : parameters.apply(name));
+    }
+
+    private StoreException createMalformedLineError(String problem) {
+        return StoreException.ofIllegalArgument(
+                "malformed action line of bulk item " + (items.getItemCount() + 1) + ": " + problem);
+    }
+}

@@ -1,0 +1,221 @@
+package io.seqstore.rest.document;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.read.Document;
+import io.seqstore.node.read.GetService;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.search.fetch.SourceFilter;
+import io.seqstore.search.query.JsonFields;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads by id: {@code _doc}, {@code _source} and {@code _mget}. */
+public final class GetEndpoints {
+    /** A get always returns the latest version, so {@code realtime} and {@code refresh} cannot change it. */
+    private static final List<String> PARAMETERS =
+            List.of("routing", "preference", "realtime", "refresh", "_source", "_source_includes", "_source_excludes");
+    /** Sources are charged to the memory budget when they arrive, so this bounds what is not yet charged. */
+    private static final int MAX_CONCURRENT_GETS = 32;
+
+    private static final int MAX_DOCUMENTS_PER_REQUEST = 100_000;
+
+    private final MetadataAccess metadataAccess;
+    private final GetService getService;
+
+    /** @param filter null to omit the source */
+    private record Lookup(
+            String indexName,
+            String id,
+            @Nullable String routing,
+            @Nullable SourceFilter filter) {}
+
+    private record Result(Lookup lookup, String indexName, Optional<Document> document) {}
+
+    public GetEndpoints(MetadataAccess metadataAccess, GetService getService) {
+        this.metadataAccess = metadataAccess;
+        this.getService = getService;
+    }
+
+    public void register(Router router) {
+        router.addRoute(Privilege.READ, "GET", "/{index}/_doc/{id}")
+                .acceptParameters(PARAMETERS)
+                .handleAsync(request -> readDocument(request).thenApply(GetEndpoints::renderDocument));
+        router.addRoute(Privilege.READ, "GET", "/{index}/_source/{id}")
+                .acceptParameters(PARAMETERS)
+                .handleAsync(request -> readDocument(request).thenApply(GetEndpoints::renderSource));
+        router.addRoute(Privilege.READ, "GET,POST", "/_mget", "/{index}/_mget")
+                .acceptParameters(PARAMETERS)
+                .handleBlocking(this::readDocuments);
+    }
+
+    private CompletableFuture<Result> readDocument(RestRequest request) {
+        Lookup lookup = new Lookup(
+                IndexNames.resolveDateMath(request.getRequiredParameter("index")),
+                request.getRequiredParameter("id"),
+                WriteHeader.parseRouting(request.getParameter("routing")),
+                parseSourceParameters(request));
+        return fetchMetadata(lookup.indexName).thenCompose(metadata -> executeLookup(request, metadata, lookup));
+    }
+
+    /** Only current metadata can tell that an index does not exist. */
+    private CompletableFuture<ClusterMetadata> fetchMetadata(String indexName) {
+        ClusterMetadata local = metadataAccess.getMetadata();
+        return IndexNames.isInUse(local, indexName)
+                ? CompletableFuture.completedFuture(local)
+                : metadataAccess.fetchConfirmedMetadata();
+    }
+
+    private CompletableFuture<Result> executeLookup(RestRequest request, ClusterMetadata metadata, Lookup lookup) {
+        IndexMetadata index = new IndexResolver(metadata, IndexOptions.DEFAULT, request::isIndexAllowed)
+                .resolveSingleIndex(lookup.indexName);
+        return getService
+                .getDocument(index, lookup.id, lookup.routing, request.getParameter("preference"))
+                .thenApply(document -> new Result(lookup, index.name(), document));
+    }
+
+    private RestResponse readDocuments(RestRequest request) {
+        List<Lookup> lookups = parseLookups(request);
+        Map<String, CompletableFuture<ClusterMetadata>> metadataByName = new HashMap<>();
+        ArrayDeque<CompletableFuture<Result>> pendingResults = new ArrayDeque<>();
+        JsonOutput output = new JsonOutput(4096).appendRaw("{\"docs\":[");
+        for (int i = 0; i < lookups.size(); i++) {
+            while (pendingResults.size() < MAX_CONCURRENT_GETS && i + pendingResults.size() < lookups.size()) {
+                Lookup lookup = lookups.get(i + pendingResults.size());
+                pendingResults.add(metadataByName
+                        .computeIfAbsent(lookup.indexName, this::fetchMetadata)
+                        .thenCompose(metadata -> executeLookup(request, metadata, lookup)));
+            }
+            output.appendRaw(i == 0 ? "" : ",");
+            try {
+                Result result = pendingResults.remove().join();
+                result.document.ifPresent(document -> request.getBody().reserveMemory(3L * document.source().length));
+                appendDocument(output, result);
+            } catch (CompletionException failure) {
+                ObjectNode item = Json.MAPPER
+                        .createObjectNode()
+                        .put("_index", lookups.get(i).indexName)
+                        .put("_id", lookups.get(i).id);
+                item.set(
+                        "error",
+                        RestResponse.createErrorBody(StoreException.from(failure))
+                                .get("error"));
+                output.appendRaw(item.toString());
+            }
+        }
+        return output.appendRaw("]}").toResponse(200, false);
+    }
+
+    private static List<Lookup> parseLookups(RestRequest request) {
+        JsonFields body = new JsonFields("mget", request.parseJsonBody());
+        List<JsonNode> documents = new ArrayList<>(JsonFields.toElements(body.getNode("docs")));
+        body.getStrings("ids").stream()
+                .limit(MAX_DOCUMENTS_PER_REQUEST + 1)
+                .forEach(id -> documents.add(Json.MAPPER.createObjectNode().put("_id", id)));
+        body.rejectUnreadKeys();
+        if (documents.isEmpty() || documents.size() > MAX_DOCUMENTS_PER_REQUEST) {
+            throw WriteHeader.createValidationError(
+                    "[docs] and [ids] must name 1 to " + MAX_DOCUMENTS_PER_REQUEST + " documents");
+        }
+        String defaultIndexName = request.getParameter("index");
+        SourceFilter defaultFilter = parseSourceParameters(request);
+        List<Lookup> lookups = new ArrayList<>();
+        for (JsonNode document : documents) {
+            JsonFields fields = new JsonFields("docs", document);
+            String indexName = defaultIndexName == null
+                    ? fields.requireString("_index")
+                    : fields.getString("_index", defaultIndexName);
+            String id = fields.requireString("_id");
+            WriteHeader.validateKey("_id", id);
+            JsonNode source = fields.getNode("_source");
+            lookups.add(new Lookup(
+                    IndexNames.resolveDateMath(indexName),
+                    id,
+                    WriteHeader.parseRouting(fields.getString("routing", request.getParameter("routing", ""))),
+                    source == null ? defaultFilter : SourceFilter.parse(source)));
+            fields.rejectUnreadKeys();
+        }
+        return lookups;
+    }
+
+    private static @Nullable SourceFilter parseSourceParameters(RestRequest request) {
+        String source = request.getParameter("_source", "true");
+        boolean listsFields = !source.equals("true") && request.getParameter("_source_includes") == null;
+        return source.equals("false")
+                ? null
+                : new SourceFilter(
+                        request.getListParameter(listsFields ? "_source" : "_source_includes"),
+                        request.getListParameter("_source_excludes"));
+    }
+
+    private static byte[] filterSource(SourceFilter filter, Document document) {
+        try {
+            return filter.filterSource(document.source());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static RestResponse renderDocument(Result result) {
+        JsonOutput output = new JsonOutput(
+                256 + result.document.map(document -> document.source().length).orElse(0));
+        appendDocument(output, result);
+        return output.toResponse(result.document.isPresent() ? 200 : 404, false);
+    }
+
+    private static RestResponse renderSource(Result result) {
+        Document document = result.document.orElseThrow(() -> new StoreException(
+                404,
+                "resource_not_found_exception",
+                "Document not found [" + result.indexName + "]/[" + result.lookup.id + "]"));
+        if (result.lookup.filter == null) {
+            throw WriteHeader.createValidationError("[_source] cannot be false on the _source endpoint");
+        }
+        return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, filterSource(result.lookup.filter, document));
+    }
+
+    private static void appendDocument(JsonOutput output, Result result) {
+        output.appendRaw("{\"_index\":\"")
+                .appendEscaped(result.indexName)
+                .appendRaw("\",\"_id\":\"")
+                .appendEscaped(result.lookup.id);
+        if (result.document.isEmpty()) {
+            output.appendRaw("\",\"found\":false}");
+            return;
+        }
+        Document document = result.document.get();
+        output.appendRaw("\",\"_version\":").appendNumber(document.version());
+        output.appendRaw(",\"_seq_no\":").appendNumber(document.seqNo());
+        output.appendRaw(",\"_primary_term\":").appendNumber(document.term());
+        if (document.routing() != null) {
+            output.appendRaw(",\"_routing\":\"")
+                    .appendEscaped(document.routing())
+                    .appendRaw("\"");
+        }
+        output.appendRaw(",\"found\":true");
+        if (result.lookup.filter != null) {
+            output.appendRaw(",\"_source\":").appendRaw(filterSource(result.lookup.filter, document));
+        }
+        output.appendRaw("}");
+    }
+}

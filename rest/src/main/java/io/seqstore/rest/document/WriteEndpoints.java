@@ -1,0 +1,161 @@
+package io.seqstore.rest.document;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.write.BulkResults;
+import io.seqstore.node.write.WriteService;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RequestBody;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** {@code _bulk}, and the single-document writes, each of which is a bulk of one item. */
+public final class WriteEndpoints {
+    /** Up to this size, parsing and compressing on the event loop costs less than changing threads. */
+    private static final int MAX_INLINE_BYTES = 16 * 1024;
+    /** Far longer than a failover, because some shippers discard whatever fails. */
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Catalog catalog;
+    private final WriteService writeService;
+    private final Function<Collection<ShardId>, CompletableFuture<?>> refresher;
+    private final Executor workers;
+    private final int maxDocumentBytes;
+
+    /** @param refresher makes the acknowledged writes of some shards visible to searches */
+    public WriteEndpoints(
+            Catalog catalog,
+            WriteService writeService,
+            Function<Collection<ShardId>, CompletableFuture<?>> refresher,
+            Executor workers,
+            int maxDocumentBytes) {
+        this.catalog = catalog;
+        this.writeService = writeService;
+        this.refresher = refresher;
+        this.workers = workers;
+        this.maxDocumentBytes = maxDocumentBytes;
+    }
+
+    public void register(Router router) {
+        addWriteRoute(router, "POST,PUT", "/_bulk", "/{index}/_bulk")
+                .acceptParameters("routing", "pipeline", "require_alias", "require_data_stream")
+                .handleAsync(this::writeBulk);
+        // rsyslog posts to the path of a mapping type, which defaults to "events".
+        addWriteRoute(router, "POST", "/{index}/_doc", "/{index}/events")
+                .acceptParameters(WriteHeader.OPTION_NAMES)
+                .acceptParameters("op_type")
+                .handleAsync(this::indexDocument);
+        addWriteRoute(router, "POST,PUT", "/{index}/_doc/{id}")
+                .acceptParameters(WriteHeader.OPTION_NAMES)
+                .acceptParameters("op_type")
+                .handleAsync(this::indexDocument);
+        addWriteRoute(router, "POST,PUT", "/{index}/_create/{id}")
+                .acceptParameters(WriteHeader.OPTION_NAMES)
+                .handleAsync(request -> writeDocument(request, WriteAction.CREATE));
+        addWriteRoute(router, "POST", "/{index}/_update/{id}")
+                .acceptParameters(WriteHeader.OPTION_NAMES)
+                .acceptParameters("retry_on_conflict")
+                .handleAsync(request -> writeDocument(request, WriteAction.UPDATE));
+        addWriteRoute(router, "DELETE", "/{index}/_doc/{id}")
+                .acceptParameters(WriteHeader.OPTION_NAMES)
+                .handleAsync(request -> writeDocument(request, WriteAction.DELETE));
+    }
+
+    private static Router.RouteBuilder addWriteRoute(Router router, String methods, String... paths) {
+        return router.addRoute(Privilege.WRITE, methods, paths)
+                .acceptParameters("refresh", "timeout", "wait_for_active_shards", "include_source_on_error");
+    }
+
+    private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
+        long startNanos = System.nanoTime();
+        return executeWrite(
+                request,
+                new BulkParser(request.getBody(), request::getParameter, maxDocumentBytes)::parseItems,
+                response -> response.renderBulkResults(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+    }
+
+    private CompletableFuture<RestResponse> indexDocument(RestRequest request) {
+        boolean isCreate =
+                request.getChoiceParameter("op_type", "index", "create").equals("create");
+        return writeDocument(request, isCreate ? WriteAction.CREATE : WriteAction.INDEX);
+    }
+
+    private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteAction action) {
+        return executeWrite(request, () -> parseDocument(request, action), WriteResponse::renderSingleResult);
+    }
+
+    private WriteItems parseDocument(RestRequest request, WriteAction action) {
+        RequestBody body = request.getBody();
+        int length = action == WriteAction.DELETE ? 0 : body.getLength();
+        if (action != WriteAction.DELETE) {
+            new JsonValidator(body.getArray(), body.getOffset() + length, false).validateDocument(body.getOffset());
+        }
+        WriteItems items = new WriteItems(body.getArray(), maxDocumentBytes);
+        WriteHeader header = items.createHeader(
+                action, request.getRequiredParameter("index"), request.getParameter("id"), request::getParameter);
+        items.addItem(header, body.getOffset(), length);
+        return items;
+    }
+
+    private CompletableFuture<RestResponse> executeWrite(
+            RestRequest request, Supplier<WriteItems> parser, Function<WriteResponse, RestResponse> renderer) {
+        Duration timeout = request.getDurationParameter("timeout", DEFAULT_TIMEOUT);
+        String refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
+        // Every write waits for all in-sync copies; index.min_in_sync_copies sets how many those must be.
+        request.getChoiceParameter("wait_for_active_shards", "1", "0");
+        Executor executor = request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : workers;
+        return CompletableFuture.completedFuture(parser)
+                .thenComposeAsync(
+                        pendingParser -> {
+                            WriteItems items = pendingParser.get();
+                            CompletableFuture<BulkResults> written = resolveAndWrite(request, items, timeout);
+                            return (refresh.equals("false") ? written : written.thenCompose(this::refreshShards))
+                                    .thenApplyAsync(
+                                            results -> renderer.apply(new WriteResponse(
+                                                    items,
+                                                    results,
+                                                    request.getParameter("filter_path", ""),
+                                                    refresh.isEmpty() || refresh.equals("true"))),
+                                            executor);
+                        },
+                        executor);
+    }
+
+    private CompletableFuture<BulkResults> resolveAndWrite(RestRequest request, WriteItems items, Duration timeout) {
+        List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
+        for (WriteTarget target : items.getTargets()) {
+            CompletableFuture<?> resolution = target.resolveIndex(catalog, request::isIndexAllowed);
+            if (!resolution.isDone()) {
+                pendingTargets.add(resolution);
+            }
+        }
+        if (pendingTargets.isEmpty()) {
+            return writeService.executeBulk(items.toBulkWrite(), timeout);
+        }
+        return CompletableFuture.allOf(pendingTargets.toArray(CompletableFuture[]::new))
+                .thenComposeAsync(ignored -> writeService.executeBulk(items.toBulkWrite(), timeout), workers);
+    }
+
+    /** A failure becomes a 503 whatever its cause, because a 4xx would claim that the write was not applied. */
+    private CompletableFuture<BulkResults> refreshShards(BulkResults results) {
+        return refresher.apply(results.getShardIds()).handle((ignored, failure) -> {
+            if (failure != null) {
+                throw StoreException.ofUnavailableShard("the write is stored, but its refresh failed: "
+                        + StoreException.from(failure).getReason());
+            }
+            return results;
+        });
+    }
+}

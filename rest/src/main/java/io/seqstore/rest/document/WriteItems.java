@@ -1,0 +1,120 @@
+package io.seqstore.rest.document;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.VersionType;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.write.BulkWrite;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The parsed items of one write request. Their sources stay in the request body. Not thread-safe. */
+final class WriteItems {
+    /** Each missing target costs a controller transaction. */
+    static final int MAX_TARGET_COUNT = 1000;
+
+    private final byte[] body;
+    private final int maxDocumentBytes;
+    private final List<Item> items = new ArrayList<>();
+    private final Map<WriteTarget.Name, WriteTarget> targets = new HashMap<>();
+
+    /** @param failure why the header or the source is invalid */
+    record Item(
+            WriteHeader header,
+            int sourceOffset,
+            int sourceLength,
+            @Nullable StoreException failure) {}
+
+    WriteItems(byte[] body, int maxDocumentBytes) {
+        this.body = body;
+        this.maxDocumentBytes = maxDocumentBytes;
+    }
+
+    /** Validates the options. A failure is recorded in the header, since it affects only the items that use it. */
+    WriteHeader createHeader(
+            WriteAction action, String indexName, @Nullable String id, Function<String, @Nullable String> options) {
+        WriteTarget.Name name;
+        WriteItem item;
+        try {
+            if (indexName.isEmpty()) {
+                throw WriteHeader.createValidationError("[_index] is missing");
+            }
+            name = new WriteTarget.Name(
+                    IndexNames.resolveDateMath(indexName),
+                    IndexOptions.parseFlag(options, "require_alias", false),
+                    IndexOptions.parseFlag(options, "require_data_stream", false));
+            item = WriteHeader.parseItem(action, id, options);
+        } catch (StoreException failure) {
+            return createFailedHeader(action, indexName, id, failure);
+        }
+        WriteTarget target = targets.computeIfAbsent(name, WriteTarget::new);
+        if (targets.size() > MAX_TARGET_COUNT) {
+            throw new StoreException(
+                    413, "content_too_long_exception", "request writes to more than " + MAX_TARGET_COUNT + " indices");
+        }
+        return new WriteHeader(action, target, item, null);
+    }
+
+    static WriteHeader createFailedHeader(
+            WriteAction action, String indexName, @Nullable String id, StoreException failure) {
+        return new WriteHeader(
+                action,
+                new WriteTarget(new WriteTarget.Name(indexName, false, false)),
+                WriteItem.of(action, id, null),
+                failure);
+    }
+
+    /** Adds an item whose source is valid JSON, or empty for a delete. */
+    void addItem(WriteHeader header, int sourceOffset, int sourceLength) {
+        if (sourceLength > maxDocumentBytes) {
+            addFailure(
+                    header,
+                    StoreException.ofIllegalArgument("document of " + sourceLength
+                            + " bytes exceeds http.max_document_size=" + maxDocumentBytes + " bytes"));
+            return;
+        }
+        if (header.action() != WriteAction.DELETE || header.item().versionType() != VersionType.INTERNAL) {
+            header.target().allowCreation();
+        }
+        items.add(new Item(header, sourceOffset, sourceLength, header.failure()));
+    }
+
+    void addFailure(WriteHeader header, StoreException failure) {
+        items.add(new Item(header, 0, 0, failure));
+    }
+
+    int getItemCount() {
+        return items.size();
+    }
+
+    WriteHeader getHeader(int itemIndex) {
+        return items.get(itemIndex).header;
+    }
+
+    Collection<WriteTarget> getTargets() {
+        return targets.values();
+    }
+
+    /** Requires every target to be resolved. */
+    BulkWrite toBulkWrite() {
+        BulkWrite bulk = new BulkWrite();
+        for (Item item : items) {
+            WriteHeader header = item.header;
+            StoreException failure =
+                    item.failure != null ? item.failure : header.target().findFailure(header.item());
+            if (failure != null) {
+                bulk.addFailure(failure);
+            } else {
+                bulk.addItem(header.target().getIndex(), header.item(), body, item.sourceOffset, item.sourceLength);
+            }
+        }
+        return bulk;
+    }
+}

@@ -1,0 +1,124 @@
+package io.seqstore.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.write.BulkResults;
+import io.seqstore.rest.http.FilterPath;
+import io.seqstore.rest.http.RestResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Renders the results of one write request, with its {@code filter_path} applied. */
+record WriteResponse(WriteItems items, BulkResults results, String filterPath, boolean isRefreshForced) {
+    private static final int EXPECTED_RESULT_BYTES = 190;
+
+    RestResponse renderSingleResult() {
+        if (results.hasFailures()) {
+            throw results.getFailure(0);
+        }
+        JsonOutput output = new JsonOutput(2 * EXPECTED_RESULT_BYTES);
+        ResultTemplate.getTemplate(createKey(0, null))
+                .appendResult(output, results, 0, items.getHeader(0).item().id());
+        return output.toResponse(ResultTemplate.getStatus(results.getOutcome(0)), true);
+    }
+
+    /** Shippers search the response for substrings, so it has no whitespace and {@code errors} directly precedes {@code items}. */
+    RestResponse renderBulkResults(long tookMillis) {
+        failIfNothingSucceeded();
+        FilterPath filter = FilterPath.parse(filterPath);
+        int itemBytes = filterPath.isEmpty()
+                ? EXPECTED_RESULT_BYTES
+                        + items.getHeader(0).target().getIndexName().length()
+                : 32;
+        JsonOutput output =
+                new JsonOutput(64 + Math.min(items.getItemCount(), 1 << 16) * Math.min(itemBytes, 256)).appendRaw("{");
+        String separator = "";
+        if (filter.enterField("took").includesValue()) {
+            output.appendRaw("\"took\":").appendNumber(tookMillis);
+            separator = ",";
+        }
+        if (filter.enterField("errors").includesValue()) {
+            output.appendRaw(separator + "\"errors\":" + results.hasFailures());
+            separator = ",";
+        }
+        boolean hasItems = appendItems(output, separator + "\"items\":[", filter.enterField("items"));
+        return output.appendRaw(hasItems ? "]}" : "}").toResponse(200, true);
+    }
+
+    /**
+     * Several shippers discard failed items but retry a failed request, which is safe when no item succeeded. A 503 wins
+     * over a 429, because a 429 promises that nothing was applied.
+     */
+    private void failIfNothingSucceeded() {
+        StoreException retryable = null;
+        for (int i = 0; i < items.getItemCount(); i++) {
+            if (results.getOutcome(i) != WriteOutcome.FAILED) {
+                return;
+            }
+            StoreException failure = results.getFailure(i);
+            if (failure.getStatus() >= 500 || (failure.getStatus() == 429 && retryable == null)) {
+                retryable = failure;
+            }
+        }
+        if (retryable != null) {
+            throw retryable;
+        }
+    }
+
+    /** Writes {@code opening} before the first item that the filter keeps, and returns whether there was one. */
+    private boolean appendItems(JsonOutput output, String opening, FilterPath itemFilter) {
+        byte[] comma = {','};
+        byte[] separator = opening.getBytes(UTF_8);
+        ResultTemplate.Key templateKey = null;
+        ResultTemplate template = null;
+        for (int i = 0; i < items.getItemCount(); i++) {
+            WriteHeader header = items.getHeader(i);
+            if (results.getOutcome(i) == WriteOutcome.FAILED) {
+                String json = renderFailure(header, results.getFailure(i), itemFilter);
+                if (!json.isEmpty()) {
+                    output.appendRaw(separator).appendRaw(json);
+                    separator = comma;
+                }
+                continue;
+            }
+            ResultTemplate.Key key = createKey(i, header.action());
+            if (template == null || !key.equals(templateKey)) {
+                templateKey = key;
+                template = ResultTemplate.getTemplate(key);
+            }
+            if (!template.isEmpty()) {
+                template.appendResult(
+                        output.appendRaw(separator), results, i, header.item().id());
+                separator = comma;
+            }
+        }
+        return separator.length == comma.length;
+    }
+
+    private ResultTemplate.Key createKey(int itemIndex, @Nullable WriteAction bulkAction) {
+        IndexMetadata index = items.getHeader(itemIndex).target().getIndex();
+        return new ResultTemplate.Key(
+                bulkAction,
+                index.name(),
+                results.getOutcome(itemIndex),
+                index.settings().getCopyCount(),
+                results.getInSyncCopyCount(itemIndex),
+                isRefreshForced,
+                filterPath);
+    }
+
+    private static String renderFailure(WriteHeader header, StoreException failure, FilterPath itemFilter) {
+        ObjectNode result = Json.MAPPER
+                .createObjectNode()
+                .put("_index", header.target().getIndexName())
+                .put("_id", header.item().id())
+                .put("status", failure.getStatus());
+        result.putObject("error").put("type", failure.getType()).put("reason", failure.getReason());
+        return ResultTemplate.renderBulkItem(header.action(), result, itemFilter);
+    }
+}

@@ -1,0 +1,107 @@
+package io.seqstore.rest.document;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.Templates;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A name that the items of one request write to. It is resolved once, after parsing, to an index or a failure. */
+final class WriteTarget {
+    private final Name name;
+    private @Nullable IndexMetadata index;
+    private @Nullable StoreException failure;
+    private boolean isDataStream;
+    private boolean isCreationAllowed;
+
+    /** A target as the client named it, with date math resolved. */
+    record Name(String text, boolean requireAlias, boolean requireDataStream) {}
+
+    WriteTarget(Name name) {
+        this.name = name;
+    }
+
+    /** Called for each valid item that stores something: a plain delete or a rejected document creates no index. */
+    void allowCreation() {
+        isCreationAllowed = true;
+    }
+
+    /** Resolves the name, creating its index or data stream if necessary. The result never fails. */
+    CompletableFuture<?> resolveIndex(Catalog catalog, Predicate<String> isAllowed) {
+        return CompletableFuture.completedFuture(catalog.getMetadataAccess().getMetadata())
+                .thenCompose(local -> IndexNames.isInUse(local, name.text)
+                        ? CompletableFuture.completedFuture(local)
+                        : createTarget(catalog, isAllowed))
+                .thenAccept(metadata -> bindIndex(metadata, isAllowed))
+                .exceptionally(error -> {
+                    failure = StoreException.from(error);
+                    return null;
+                });
+    }
+
+    private CompletableFuture<ClusterMetadata> createTarget(Catalog catalog, Predicate<String> isAllowed) {
+        IndexResolver.checkAuthorization(isAllowed, name.text);
+        if (name.requireAlias || !isCreationAllowed) {
+            return catalog.getMetadataAccess().fetchConfirmedMetadata();
+        }
+        if (!name.requireDataStream) {
+            return catalog.createWriteTarget(name.text);
+        }
+        return catalog.getMetadataAccess()
+                .fetchConfirmedMetadata()
+                .thenCompose(metadata ->
+                        Templates.matchTemplates(metadata, name.text).target() == Templates.Target.INDEX
+                                ? CompletableFuture.completedFuture(metadata)
+                                : catalog.createWriteTarget(name.text));
+    }
+
+    void bindIndex(ClusterMetadata metadata, Predicate<String> isAllowed) {
+        IndexMetadata writeIndex = Catalog.findWriteIndex(metadata, name.text);
+        IndexResolver.checkAuthorization(isAllowed, writeIndex == null ? name.text : writeIndex.name());
+        boolean isGroup = writeIndex != null && !writeIndex.name().equals(name.text);
+        isDataStream = isGroup && IndexGroup.isDataStream(metadata, name.text);
+        if (name.requireAlias && (!isGroup || isDataStream)) {
+            throw new StoreException(
+                    404, "index_not_found_exception", "require_alias=true, but [" + name.text + "] is not an alias");
+        }
+        if (name.requireDataStream && !isDataStream) {
+            throw new StoreException(
+                    404,
+                    "index_not_found_exception",
+                    "require_data_stream=true, but [" + name.text + "] is not a data stream");
+        }
+        if (writeIndex == null) {
+            throw StoreException.ofIndexNotFound(name.text);
+        }
+        index = writeIndex;
+    }
+
+    /** Returns why {@code item} cannot be written to this target, or null if it can. */
+    @Nullable
+    StoreException findFailure(WriteItem item) {
+        if (failure == null && isDataStream && item.action() != WriteAction.CREATE) {
+            return StoreException.ofIllegalArgument("data stream [" + name.text
+                    + "] is append-only: use op_type=create, omit the id, or name a backing index");
+        }
+        return failure;
+    }
+
+    IndexMetadata getIndex() {
+        return requireNonNull(index);
+    }
+
+    /** Returns the name of the resolved index, or the requested name after a failure. */
+    String getIndexName() {
+        return index == null ? name.text : index.name();
+    }
+}

@@ -1,0 +1,196 @@
+package io.seqstore.rest.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.IndexPlanner;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.search.query.JsonFields;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Reads and changes aliases, and serves {@code _resolve/index}. */
+public record AliasEndpoints(Catalog catalog) {
+    public void register(Router router) {
+        router.addRoute(
+                        Privilege.AUTHENTICATED,
+                        "GET",
+                        "/_alias",
+                        "/_aliases",
+                        "/_alias/{name}",
+                        "/{index}/_alias",
+                        "/{index}/_alias/{name}")
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
+                .handleBlocking(this::getAliases);
+        router.addRoute(Privilege.ADMIN, "PUT,POST,DELETE", "/{index}/_alias/{name}", "/{index}/_aliases/{name}")
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(this::changeAlias);
+        router.addRoute(Privilege.ADMIN, "POST", "/_aliases")
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(this::changeAliases);
+        router.addRoute(Privilege.READ, "GET", "/_resolve/index/{index}")
+                .acceptParameters(IndexOptions.PARAMETERS)
+                .handleBlocking(this::resolveNames);
+    }
+
+    static ObjectNode renderAliases(ClusterMetadata metadata, String indexName, List<String> patterns) {
+        ObjectNode aliases = Json.MAPPER.createObjectNode();
+        IndexGroup.ENTRIES.getValues(metadata).forEach((name, group) -> {
+            IndexGroup.Member member = group.isDataStream() ? null : group.findMember(indexName);
+            if (member != null && Wildcards.matchesAny(patterns, name)) {
+                ObjectNode options = aliases.putObject(name);
+                if (member.isWriteIndex() != null) {
+                    options.put("is_write_index", member.isWriteIndex());
+                }
+            }
+        });
+        return aliases;
+    }
+
+    private RestResponse getAliases(RestRequest request) {
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        String names = request.getParameter("name", "*");
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        for (IndexMetadata index : resolved.indices()) {
+            ObjectNode aliases = renderAliases(resolved.metadata(), index.name(), List.of(names.split(",")));
+            if (!aliases.isEmpty() || request.getParameter("name") == null) {
+                response.putObject(index.name()).set("aliases", aliases);
+            }
+        }
+        if (response.isEmpty() && !Wildcards.isPattern(names)) {
+            throw createMissingAliasError(names);
+        }
+        return RestResponse.ofJson(response);
+    }
+
+    private RestResponse changeAlias(RestRequest request) {
+        ObjectNode options = request.parseJsonBody().put("index", request.getParameter("index"));
+        options.set("aliases", Json.MAPPER.valueToTree(request.getListParameter("name")));
+        return executeActions(
+                request,
+                List.of(Json.MAPPER
+                        .createObjectNode()
+                        .set(request.getMethod().equals("DELETE") ? "remove" : "add", options)));
+    }
+
+    private RestResponse changeAliases(RestRequest request) {
+        JsonFields body = new JsonFields("aliases", request.parseJsonBody());
+        List<JsonNode> actions = JsonFields.toElements(body.requireNode("actions"));
+        body.rejectUnreadKeys();
+        return executeActions(request, actions);
+    }
+
+    private RestResponse executeActions(RestRequest request, List<JsonNode> actions) {
+        catalog.commitPlan(planner -> {
+            boolean hasEffect = false;
+            for (JsonNode action : actions) {
+                Map.Entry<String, JsonNode> entry = JsonFields.getOnlyEntry("actions", action);
+                hasEffect |=
+                        planAction(request, planner, entry.getKey(), new JsonFields(entry.getKey(), entry.getValue()));
+            }
+            if (!hasEffect) {
+                throw createMissingAliasError(actions.toString());
+            }
+        });
+        return RestResponse.ofJson(
+                Json.MAPPER.createObjectNode().put("acknowledged", true).put("errors", false));
+    }
+
+    /** Returns false if the action removes an alias that does not exist, and does not allow that with {@code must_exist}. */
+    private static boolean planAction(RestRequest request, IndexPlanner planner, String type, JsonFields fields) {
+        String expression = String.join(",", requireNames(fields, "index", "indices"));
+        if (type.equals("remove_index")) {
+            fields.rejectUnreadKeys();
+            IndexParameters.resolveIndicesToDelete(planner.getMetadata(), request, expression)
+                    .forEach(planner::deleteIndex);
+            return true;
+        }
+        List<IndexMetadata> indices =
+                IndexParameters.createResolver(planner.getMetadata(), request).resolveIndices(expression);
+        if (indices.isEmpty()) {
+            throw StoreException.ofIndexNotFound(expression);
+        }
+        List<String> aliases = requireNames(fields, "alias", "aliases");
+        if (type.equals("add")) {
+            Boolean isWriteIndex = IndexDefinition.readAliasOptions(fields).orElse(null);
+            for (String alias : aliases) {
+                IndexResolver.checkAuthorization(request::isIndexAllowed, alias);
+                indices.forEach(index -> planner.addAlias(alias, index.name(), isWriteIndex));
+            }
+            return true;
+        }
+        if (!type.equals("remove")) {
+            throw JsonFields.createError("[actions] does not support [" + type + "]");
+        }
+        String mustExist = fields.getChoice("must_exist", "", "true", "false");
+        fields.rejectUnreadKeys();
+        boolean isRemoved = false;
+        for (String alias : aliases) {
+            for (IndexMetadata index : indices) {
+                isRemoved |= planner.removeAliases(alias, index.name());
+            }
+        }
+        if (!isRemoved && mustExist.equals("true")) {
+            throw createMissingAliasError(String.join(",", aliases));
+        }
+        return isRemoved || mustExist.equals("false");
+    }
+
+    private static List<String> requireNames(JsonFields fields, String singularKey, String pluralKey) {
+        List<String> names = Stream.concat(
+                        fields.getStrings(singularKey).stream(), fields.getStrings(pluralKey).stream())
+                .toList();
+        if (names.isEmpty() || names.contains("")) {
+            throw JsonFields.createError(
+                    "an alias action requires a non-empty [" + singularKey + "] or [" + pluralKey + "]");
+        }
+        return names;
+    }
+
+    private static StoreException createMissingAliasError(String names) {
+        return new StoreException(404, "aliases_not_found_exception", "aliases [" + names + "] missing");
+    }
+
+    private RestResponse resolveNames(RestRequest request) {
+        ClusterMetadata metadata =
+                catalog.getMetadataAccess().fetchReadMetadata().join();
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        ArrayNode indices = response.putArray("indices");
+        ArrayNode aliases = response.putArray("aliases");
+        ArrayNode dataStreams = response.putArray("data_streams");
+        for (String name :
+                IndexParameters.createResolver(metadata, request).resolveNames(request.getParameter("index"))) {
+            IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
+            if (group == null) {
+                ObjectNode index = indices.addObject().put("name", name).putPOJO("attributes", List.of("open"));
+                renderAliases(metadata, name, List.of("*"))
+                        .fieldNames()
+                        .forEachRemaining(
+                                alias -> index.withArrayProperty("aliases").add(alias));
+            } else if (group.isDataStream()) {
+                dataStreams
+                        .addObject()
+                        .put("name", name)
+                        .putPOJO("backing_indices", group.listIndexNames())
+                        .put("timestamp_field", "@timestamp");
+            } else {
+                aliases.addObject().put("name", name).putPOJO("indices", group.listIndexNames());
+            }
+        }
+        return RestResponse.ofJson(response);
+    }
+}

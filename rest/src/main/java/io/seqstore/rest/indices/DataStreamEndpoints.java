@@ -1,0 +1,136 @@
+package io.seqstore.rest.indices;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.RolloverConditions;
+import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.node.catalog.Templates;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.search.query.JsonFields;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Data streams, and the rollover of data streams and aliases. */
+public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverService) {
+    public void register(Router router) {
+        router.addRoute(Privilege.AUTHENTICATED, "GET", "/_data_stream", "/_data_stream/{name}")
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
+                .handleBlocking(this::getDataStreams);
+        // A write creates a missing data stream anyway, so creating one needs no higher privilege.
+        router.addRoute(Privilege.WRITE, "PUT", "/_data_stream/{name}")
+                .acceptParameters("timeout", "master_timeout")
+                .handleBlocking(this::createDataStream);
+        router.addRoute(Privilege.ADMIN, "DELETE", "/_data_stream/{name}")
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(this::deleteDataStreams);
+        router.addRoute(Privilege.ADMIN, "POST", "/{index}/_rollover", "/{index}/_rollover/{new_index}")
+                .acceptParameters("dry_run", "timeout", "master_timeout")
+                .handleBlocking(this::rollOverIndex);
+    }
+
+    private RestResponse createDataStream(RestRequest request) {
+        String name = request.getRequiredParameter("name");
+        IndexResolver.checkAuthorization(request::isIndexAllowed, name);
+        Duration timeout = IndexParameters.getTimeout(request);
+        ClusterMetadata metadata = catalog.commitPlan(planner -> planner.createDataStream(name));
+        catalog.waitForActiveShards(
+                requireNonNull(Catalog.findWriteIndex(metadata, name)).name(), 1, timeout);
+        return RestResponse.ofAcknowledged();
+    }
+
+    private RestResponse deleteDataStreams(RestRequest request) {
+        catalog.commitPlan(
+                planner -> selectDataStreams(planner.getMetadata(), request).forEach(planner::deleteDataStream));
+        return RestResponse.ofAcknowledged();
+    }
+
+    private RestResponse getDataStreams(RestRequest request) {
+        ClusterMetadata metadata =
+                catalog.getMetadataAccess().fetchReadMetadata().join();
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        ArrayNode dataStreams = response.putArray("data_streams");
+        for (String name : selectDataStreams(metadata, request)) {
+            List<IndexMetadata> indices =
+                    requireNonNull(IndexGroup.ENTRIES.findValue(metadata, name)).listIndexNames().stream()
+                            .map(metadata::getIndex)
+                            .toList();
+            ObjectNode dataStream = dataStreams
+                    .addObject()
+                    .put("name", name)
+                    .putPOJO("timestamp_field", Map.of("name", "@timestamp"))
+                    .put(
+                            "generation",
+                            IndexNames.parseGeneration(indices.getLast().name()))
+                    .put(
+                            "status",
+                            ClusterHealth.ofIndices(metadata, indices).status().name())
+                    .put("template", Templates.matchTemplates(metadata, name).templateName())
+                    .put("hidden", false)
+                    .put("prefer_ilm", true)
+                    .put("rollover_on_write", false);
+            String policyName = indices.getLast().settings().getValues().get(LifecyclePolicy.POLICY_NAME_KEY);
+            dataStream.put(
+                    "next_generation_managed_by", policyName == null ? "Unmanaged" : "Index Lifecycle Management");
+            if (policyName != null) {
+                dataStream.put("ilm_policy", policyName);
+            }
+            ArrayNode members = dataStream.putArray("indices");
+            indices.forEach(index -> members.addObject()
+                    .put("index_name", index.name())
+                    .put("index_uuid", Long.toString(index.indexId())));
+        }
+        return RestResponse.ofJson(response);
+    }
+
+    private static List<String> selectDataStreams(ClusterMetadata metadata, RestRequest request) {
+        List<String> names =
+                IndexParameters.createResolver(metadata, request).resolveNames(request.getParameter("name")).stream()
+                        .filter(name -> IndexGroup.isDataStream(metadata, name))
+                        .toList();
+        for (String name : request.getListParameter("name")) {
+            if (IndexNames.isInUse(metadata, name) && !IndexGroup.isDataStream(metadata, name)) {
+                throw new StoreException(404, "index_not_found_exception", "[" + name + "] is not a data stream");
+            }
+        }
+        return names;
+    }
+
+    private RestResponse rollOverIndex(RestRequest request) {
+        JsonFields body = new JsonFields("rollover", request.parseJsonBody());
+        RolloverService.Request rollover = new RolloverService.Request(
+                request.getRequiredParameter("index"),
+                request.getParameter("new_index"),
+                IndexDefinition.readFrom(body),
+                RolloverConditions.parse(IndexDefinition.getObject(body, "conditions")),
+                request.getBooleanParameter("dry_run", false),
+                IndexParameters.getTimeout(request));
+        body.rejectUnreadKeys();
+        RolloverService.Result result = rolloverService.rollOverIndex(rollover, request::isIndexAllowed);
+        return RestResponse.ofJson(Json.MAPPER
+                .createObjectNode()
+                .put("acknowledged", result.isRolledOver())
+                .put("shards_acknowledged", result.isRolledOver())
+                .put("old_index", result.oldIndexName())
+                .put("new_index", result.newIndexName())
+                .put("rolled_over", result.isRolledOver())
+                .put("dry_run", rollover.isDryRun())
+                .putPOJO("conditions", result.conditions()));
+    }
+}

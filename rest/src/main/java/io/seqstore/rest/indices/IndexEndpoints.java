@@ -1,0 +1,210 @@
+package io.seqstore.rest.indices;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.Mapping;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Creates, describes and deletes indices, and reads and changes their settings and mappings. */
+public final class IndexEndpoints {
+    private final Catalog catalog;
+    private final Function<List<IndexMetadata>, Map<String, FieldCatalog>> fieldCatalogReader;
+
+    /** @param fieldCatalogReader returns the fields that the shards have indexed, by index name; it may block */
+    public IndexEndpoints(
+            Catalog catalog, Function<List<IndexMetadata>, Map<String, FieldCatalog>> fieldCatalogReader) {
+        this.catalog = catalog;
+        this.fieldCatalogReader = fieldCatalogReader;
+    }
+
+    public void register(Router router) {
+        router.addRoute(Privilege.ADMIN, "PUT", "/{index}")
+                .acceptParameters("timeout", "master_timeout", "wait_for_active_shards")
+                .handleBlocking(this::createIndex);
+        router.addRoute(Privilege.ADMIN, "DELETE", "/{index}")
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(this::deleteIndices);
+        router.addRoute(Privilege.AUTHENTICATED, "HEAD", "/{index}")
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
+                .handleBlocking(request -> RestResponse.ofText(
+                        IndexParameters.resolveIndices(catalog, request)
+                                        .indices()
+                                        .isEmpty()
+                                ? 404
+                                : 200,
+                        ""));
+        addDescriptionRoute(router, List.of("aliases", "mappings", "settings"), "/{index}");
+        addDescriptionRoute(router, List.of("mappings"), "/_mapping", "/{index}/_mapping");
+        addDescriptionRoute(
+                router, List.of("settings"), "/_settings", "/{index}/_settings", "/{index}/_settings/{name}");
+        router.addRoute(Privilege.ADMIN, "PUT", "/_settings", "/{index}/_settings")
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(this::updateSettings);
+        router.addRoute(Privilege.ADMIN, "PUT,POST", "/{index}/_mapping")
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(this::updateMappings);
+    }
+
+    private void addDescriptionRoute(Router router, List<String> sections, String... paths) {
+        router.addRoute(Privilege.READ, "GET", paths)
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
+                .acceptParameters("flat_settings", "include_defaults")
+                .handleBlocking(request -> describeIndices(request, sections));
+    }
+
+    private RestResponse createIndex(RestRequest request) {
+        String providedName = request.getRequiredParameter("index");
+        String name = IndexNames.resolveDateMath(providedName);
+        IndexResolver.checkAuthorization(request::isIndexAllowed, name);
+        IndexDefinition definition = IndexDefinition.parse("create index", request.parseJsonBody());
+        definition
+                .aliases()
+                .keySet()
+                .forEach(alias -> IndexResolver.checkAuthorization(request::isIndexAllowed, alias));
+        int minimumCopies = request.parseParameter(
+                "wait_for_active_shards", 1, text -> text.equals("all") ? Integer.MAX_VALUE : Integer.parseInt(text));
+        Duration timeout = IndexParameters.getTimeout(request);
+        catalog.commitPlan(planner -> planner.createIndex(providedName, definition));
+        boolean isActive = minimumCopies == 0 || catalog.waitForActiveShards(name, minimumCopies, timeout);
+        return RestResponse.ofJson(Json.MAPPER
+                .createObjectNode()
+                .put("acknowledged", true)
+                .put("shards_acknowledged", isActive)
+                .put("index", name));
+    }
+
+    private RestResponse deleteIndices(RestRequest request) {
+        catalog.commitPlan(planner -> IndexParameters.resolveIndicesToDelete(
+                        planner.getMetadata(), request, request.getRequiredParameter("index"))
+                .forEach(planner::deleteIndex));
+        return RestResponse.ofAcknowledged();
+    }
+
+    private RestResponse describeIndices(RestRequest request, List<String> sections) {
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        Map<String, FieldCatalog> fieldCatalogs =
+                sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        for (IndexMetadata index : resolved.indices()) {
+            ObjectNode description = response.putObject(index.name());
+            if (sections.contains("aliases")) {
+                description.set(
+                        "aliases", AliasEndpoints.renderAliases(resolved.metadata(), index.name(), List.of("*")));
+            }
+            if (sections.contains("mappings")) {
+                FieldCatalog fields = fieldCatalogs.get(index.name());
+                String mapping = Mapping.parse(index.getMappingJson())
+                        .toJson(fields == null ? List.of() : fields.getDynamicFields())
+                        .toString();
+                request.getBody().reserveMemory(3L * mapping.length());
+                description.putRawValue("mappings", new RawValue(mapping));
+            }
+            if (sections.contains("settings")) {
+                addSettings(request, index, description);
+            }
+        }
+        return RestResponse.ofJson(response);
+    }
+
+    private static void addSettings(RestRequest request, IndexMetadata index, ObjectNode description) {
+        Map<String, String> values = new TreeMap<>(index.settings().getValues());
+        values.put(IndexSettings.NUMBER_OF_SHARDS.key(), Integer.toString(index.getShardCount()));
+        values.put(
+                IndexSettings.NUMBER_OF_REPLICAS.key(),
+                Integer.toString(index.settings().getReplicaCount()));
+        values.put("index.creation_date", Long.toString(index.creationTimeMillis()));
+        values.put("index.provided_name", index.name());
+        values.put("index.uuid", Long.toString(index.indexId()));
+        description.set("settings", renderSettings(request, values));
+        if (request.getBooleanParameter("include_defaults", false)) {
+            Map<String, String> defaults = new TreeMap<>();
+            IndexSettings.ALL.forEach(setting -> defaults.put(setting.key(), setting.defaultValue()));
+            defaults.put(
+                    IndexSettings.MIN_IN_SYNC_COPIES.key(),
+                    Integer.toString(index.settings().getMinInSyncCopies()));
+            defaults.keySet().removeAll(values.keySet());
+            description.set("defaults", renderSettings(request, defaults));
+        }
+    }
+
+    /** Renders sorted {@code values}, following the parameters {@code name} and {@code flat_settings}. */
+    public static ObjectNode renderSettings(RestRequest request, Map<String, String> values) {
+        List<String> patterns = request.getListParameter("name");
+        boolean isFlat = request.getBooleanParameter("flat_settings", false);
+        ObjectNode root = Json.MAPPER.createObjectNode();
+        values.forEach((key, value) -> {
+            if (patterns.isEmpty() || Wildcards.matchesAny(patterns, key)) {
+                putSetting(root, key, value, isFlat);
+            }
+        });
+        return root;
+    }
+
+    /** A key stays dotted below another key's value, as {@code codec.level} does beside {@code codec}. */
+    private static void putSetting(ObjectNode parent, String key, String value, boolean isFlat) {
+        String[] parts = key.split("\\.", 2);
+        if (isFlat || parts.length == 1 || parent.path(parts[0]).isTextual()) {
+            parent.put(key, value);
+        } else {
+            putSetting(parent.withObjectProperty(parts[0]), parts[1], value, false);
+        }
+    }
+
+    private RestResponse updateSettings(RestRequest request) {
+        ObjectNode body = request.parseJsonBody();
+        Map<String, String> values = new HashMap<>();
+        List<String> removedKeys = new ArrayList<>();
+        IndexDefinition.flattenSettings(body.size() == 1 && body.has("settings") ? body.get("settings") : body)
+                .forEach((key, value) ->
+                        value.ifPresentOrElse(text -> values.put(key, text), () -> removedKeys.add(key)));
+        if (values.isEmpty() && removedKeys.isEmpty()) {
+            throw StoreException.ofIllegalArgument("the request body has no settings to update");
+        }
+        return changeIndices(request, index -> new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys));
+    }
+
+    private RestResponse updateMappings(RestRequest request) {
+        ObjectNode update = request.parseJsonBody();
+        return changeIndices(
+                request,
+                index -> new MetadataChange.PutMapping(
+                        index.indexId(),
+                        index.getMappingVersion(),
+                        Mapping.parse(index.getMappingJson())
+                                .merge(update)
+                                .toJson()
+                                .toString()));
+    }
+
+    private RestResponse changeIndices(RestRequest request, Function<IndexMetadata, MetadataChange> change) {
+        catalog.getMetadataAccess()
+                .commitChanges(metadata ->
+                        IndexParameters.createResolver(metadata, request)
+                                .resolveIndices(request.getParameter("index"))
+                                .stream()
+                                .map(change)
+                                .toList());
+        return RestResponse.ofAcknowledged();
+    }
+}

@@ -1,0 +1,67 @@
+package io.seqstore.rest.indices;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.rest.http.RestRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads the parameters that index-level requests share. */
+public final class IndexParameters {
+    public static final List<String> READ_PARAMETERS = Stream.concat(
+                    IndexOptions.PARAMETERS.stream(), Stream.of("local", "master_timeout"))
+            .toList();
+    static final List<String> CHANGE_PARAMETERS = Stream.concat(
+                    IndexOptions.PARAMETERS.stream(), Stream.of("timeout", "master_timeout"))
+            .toList();
+
+    private IndexParameters() {}
+
+    /** Resolves the {@code index} parameter. Blocks. */
+    public static Catalog.ResolvedIndices resolveIndices(Catalog catalog, RestRequest request) {
+        return catalog.resolveIndices(
+                        request.getParameter("index"),
+                        IndexOptions.parse(request::getParameter),
+                        request::isIndexAllowed)
+                .join();
+    }
+
+    /** As {@link #resolveIndices}, but wildcards also match hidden indices by default, as befits a report. */
+    public static Catalog.ResolvedIndices resolveAllIndices(Catalog catalog, RestRequest request) {
+        IndexOptions options = IndexOptions.parse(name ->
+                name.equals("expand_wildcards") ? request.getParameter(name, "all") : request.getParameter(name));
+        return catalog.resolveIndices(request.getParameter("index"), options, request::isIndexAllowed)
+                .join();
+    }
+
+    static IndexResolver createResolver(ClusterMetadata metadata, RestRequest request) {
+        return new IndexResolver(metadata, IndexOptions.parse(request::getParameter), request::isIndexAllowed);
+    }
+
+    /** Resolves the names in a deletion. As in Elasticsearch 8, a wildcard is refused. */
+    static List<IndexMetadata> resolveIndicesToDelete(
+            ClusterMetadata metadata, RestRequest request, String expression) {
+        if (expression.isEmpty()
+                || Wildcards.isPattern(expression)
+                || List.of(expression.split(",")).contains("_all")) {
+            throw StoreException.ofIllegalArgument(
+                    "Wildcard expressions or all indices are not allowed; name each index to delete");
+        }
+        return createResolver(metadata, request).resolveNames(expression).stream()
+                .map(name -> Optional.ofNullable(metadata.findIndex(name))
+                        .orElseThrow(() -> StoreException.ofIllegalArgument(
+                                "[" + name + "] is an alias or data stream, not an index")))
+                .toList();
+    }
+
+    public static Duration getTimeout(RestRequest request) {
+        return request.getDurationParameter("timeout", Duration.ofSeconds(30));
+    }
+}

@@ -1,0 +1,146 @@
+package io.seqstore.rest.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.Templates;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Stores, lists and deletes templates and lifecycle policies, which are all named JSON documents. */
+public record TemplateEndpoints(MetadataAccess metadataAccess) {
+    private static final int MAX_NAME_LENGTH = 255;
+
+    /** Validates a request body and returns the JSON to store. */
+    private interface Validator {
+        JsonNode prepareValue(ClusterMetadata metadata, String name, ObjectNode body);
+    }
+
+    /** @param users lists what depends on a name, and so prevents its deletion */
+    private record Resource(
+            EntryType<JsonNode> entries,
+            Validator validator,
+            BiFunction<ClusterMetadata, String, List<String>> users,
+            Function<Map<String, JsonNode>, JsonNode> renderer) {}
+
+    public void register(Router router) {
+        addRoutes(
+                router,
+                "/_index_template",
+                new Resource(
+                        Templates.COMPOSABLE,
+                        Templates::prepareComposable,
+                        Templates::listComposableUsers,
+                        values -> renderList("index_template", values)));
+        addRoutes(
+                router,
+                "/_component_template",
+                new Resource(
+                        Templates.COMPONENTS,
+                        Templates::prepareComponent,
+                        Templates::listComponentUsers,
+                        values -> renderList("component_template", values)));
+        addRoutes(
+                router,
+                "/_template",
+                new Resource(
+                        Templates.LEGACY,
+                        (metadata, name, body) -> Templates.prepareLegacy(body),
+                        (metadata, name) -> List.of(),
+                        Json.MAPPER::valueToTree));
+        addRoutes(
+                router,
+                "/_ilm/policy",
+                new Resource(
+                        LifecyclePolicy.ENTRIES,
+                        LifecyclePolicy::preparePolicy,
+                        LifecyclePolicy::listUsers,
+                        Json.MAPPER::valueToTree));
+    }
+
+    private void addRoutes(Router router, String path, Resource resource) {
+        // Shippers check that their template and policy exist each time they connect, with their write credential.
+        router.addRoute(Privilege.AUTHENTICATED, "GET", path, path + "/{name}")
+                .acceptParameters("local", "master_timeout", "timeout")
+                .handleBlocking(request -> getValues(request, resource));
+        router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,POST", path + "/{name}")
+                .acceptParameters("create", "cause", "master_timeout", "timeout")
+                .handleBlocking(request -> putValue(request, resource));
+        router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", path + "/{name}")
+                .acceptParameters("master_timeout", "timeout")
+                .handleBlocking(request -> deleteValues(request, resource));
+    }
+
+    private RestResponse getValues(RestRequest request, Resource resource) {
+        return RestResponse.ofJson(resource.renderer.apply(
+                selectValues(metadataAccess.fetchReadMetadata().join(), request, resource)));
+    }
+
+    private RestResponse putValue(RestRequest request, Resource resource) {
+        String name = request.getRequiredParameter("name");
+        if (name.length() > MAX_NAME_LENGTH || name.startsWith("_") || !name.matches("[^,*#\\s\\p{Cc}]+")) {
+            throw StoreException.ofIllegalArgument("name [" + name + "] must have at most " + MAX_NAME_LENGTH
+                    + " characters, and must not start with '_' or contain ',', '*', '#' or whitespace");
+        }
+        ObjectNode body = request.parseJsonBody();
+        metadataAccess.commitChanges(metadata -> {
+            if (request.getBooleanParameter("create", false) && resource.entries.findValue(metadata, name) != null) {
+                throw StoreException.ofIllegalArgument(resource.entries.getKind() + " [" + name + "] already exists");
+            }
+            return List.of(resource.entries.createChange(
+                    metadata, name, resource.validator.prepareValue(metadata, name, body)));
+        });
+        return RestResponse.ofAcknowledged();
+    }
+
+    private RestResponse deleteValues(RestRequest request, Resource resource) {
+        metadataAccess.commitChanges(metadata -> {
+            List<MetadataChange> changes = new ArrayList<>();
+            for (String name : selectValues(metadata, request, resource).keySet()) {
+                List<String> users = resource.users.apply(metadata, name);
+                if (!users.isEmpty()) {
+                    throw StoreException.ofIllegalArgument(
+                            resource.entries.getKind() + " [" + name + "] is in use by " + users);
+                }
+                changes.add(resource.entries.createChange(metadata, name, null));
+            }
+            return changes;
+        });
+        return RestResponse.ofAcknowledged();
+    }
+
+    private static Map<String, JsonNode> selectValues(
+            ClusterMetadata metadata, RestRequest request, Resource resource) {
+        String names = request.getParameter("name", "*");
+        Map<String, JsonNode> values = resource.entries.getValues(metadata);
+        values.keySet().removeIf(name -> !Wildcards.matchesAny(List.of(names.split(",")), name));
+        if (values.isEmpty()
+                && (!Wildcards.isPattern(names) || request.getMethod().equals("HEAD"))) {
+            throw new StoreException(
+                    404, "resource_not_found_exception", resource.entries.getKind() + " [" + names + "] not found");
+        }
+        return values;
+    }
+
+    private static JsonNode renderList(String key, Map<String, JsonNode> values) {
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        ArrayNode elements = response.putArray(key + "s");
+        values.forEach((name, value) -> elements.addObject().put("name", name).set(key, value));
+        return response;
+    }
+}

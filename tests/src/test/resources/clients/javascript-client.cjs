@@ -1,0 +1,39 @@
+// Exercises the JavaScript client library. Arguments: module path, server URL, index name.
+const assert = require("node:assert/strict");
+
+const DOCUMENT_COUNT = 2500;
+
+async function checkClient(modulePath, url, index) {
+  const { Client } = require(modulePath);
+  const client = new Client({ node: url });
+  assert.equal((await client.info()).version.number, "8.19.0");
+  await client.indices.create({ index, mappings: { properties: { parity: { type: "keyword" } } } });
+
+  const documents = Array.from({ length: DOCUMENT_COUNT }, (_, number) => ({ number, parity: number % 2 ? "odd" : "even" }));
+  const bulk = await client.helpers.bulk({
+    datasource: documents,
+    onDocument: (document) => ({ index: { _index: index, _id: `a/${document.number}` } }),
+    refreshOnCompletion: true,
+  });
+  assert.equal(bulk.successful, DOCUMENT_COUNT);
+  assert.deepEqual((await client.get({ index, id: "a/7" }))._source, documents[7]);
+  await assert.rejects(client.get({ index, id: "missing" }), { statusCode: 404 });
+
+  const search = await client.search({
+    index,
+    query: { range: { number: { lt: 5 } } },
+    aggs: { parities: { terms: { field: "parity" } } },
+  });
+  assert.deepEqual(search.aggregations.parities.buckets, [
+    { key: "even", doc_count: 3 },
+    { key: "odd", doc_count: 2 },
+  ]);
+  const scrolled = [];
+  for await (const document of client.helpers.scrollDocuments({ index, size: 1000, sort: ["number"] })) {
+    scrolled.push(document);
+  }
+  assert.deepEqual(scrolled, documents);
+  await client.close();
+}
+
+checkClient(...process.argv.slice(2));

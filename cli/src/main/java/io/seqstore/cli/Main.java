@@ -24,7 +24,8 @@ import picocli.CommandLine.Command;
             IngestCommand.class,
             SearchCommand.class,
             BenchCommand.class,
-            VerifyCommand.class
+            VerifyCommand.class,
+            StatusCommand.class
         })
 public final class Main {
     private Main() {}

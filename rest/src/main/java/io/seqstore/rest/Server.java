@@ -29,6 +29,7 @@ import io.seqstore.rest.indices.DataStreamEndpoints;
 import io.seqstore.rest.indices.IndexEndpoints;
 import io.seqstore.rest.indices.ReplicationEndpoints;
 import io.seqstore.rest.indices.TemplateEndpoints;
+import io.seqstore.rest.monitoring.MonitoringHandlers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -119,6 +120,7 @@ public final class Server implements AutoCloseable {
         new InfoEndpoints(node.getSettings(), metadataAccess).register(router);
         new StatisticsEndpoints(node, catalog, nodeStatistics).register(router);
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
+        MonitoringHandlers.register(router, node);
     }
 
     /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */

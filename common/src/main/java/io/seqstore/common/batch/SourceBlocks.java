@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** An immutable list of document sources, in checksummed zstd blocks. {@link SourceReader} reads them. */
 public final class SourceBlocks {
     /** A block is closed once it holds this many source bytes. */
-    public static final int TARGET_BLOCK_BYTES = 64 * 1024;
+    public static final int TARGET_BLOCK_BYTES = 32 * 1024;
 
     /** A smaller block stays uncompressed: zstd's cost per frame would exceed the saving. */
     public static final int MIN_COMPRESSED_BLOCK_BYTES = 8 * 1024;

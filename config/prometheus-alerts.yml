@@ -1,0 +1,58 @@
+# Example Prometheus alert rules. Scrape /metrics on every node.
+groups:
+  - name: seqstore
+    rules:
+      - alert: SeqstoreShardsRefusingWrites
+        expr: max(seqstore_cluster_shards{status="red"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards have no primary or too few in-sync copies. See GET /_cluster/allocation/explain."
+      - alert: SeqstoreCopiesOutOfSync
+        expr: max(seqstore_cluster_shards{status="yellow"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Copies have been out of sync for longer than a restart takes."
+      - alert: SeqstoreDiskFull
+        expr: seqstore_disk_flood_stage == 1
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes because its disk is at the flood-stage watermark."
+      - alert: SeqstoreWritesFailing
+        expr: rate(seqstore_ingest_failures_total[5m]) > 0.01 * rate(seqstore_ingest_documents_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of the write items through {{ $labels.instance }} fail."
+      - alert: SeqstoreWritesRejected
+        expr: rate(seqstore_write_rejections_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers 429 because of {{ $labels.reason }}."
+      - alert: SeqstoreSlowDisk
+        expr: histogram_quantile(0.99, rate(seqstore_wal_fsync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fsync p99 on {{ $labels.instance }} is above 100 ms."
+      - alert: SeqstoreCheckpointLag
+        expr: seqstore_checkpoint_lag_operations > 65536
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard on {{ $labels.instance }} uses over half of its write window."
+      - alert: SeqstoreIndexingBacklog
+        expr: seqstore_indexing_backlog_percent > 50
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Indexing on {{ $labels.instance }} delays writes."
+      - alert: SeqstoreRetainedHistory
+        expr: seqstore_retained_history_bytes > 0.5 * seqstore_store_bytes > 1e10
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Over half of the data on {{ $labels.instance }} is superseded history."

@@ -12,6 +12,7 @@ import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.raft.AppliedState;
 import io.seqstore.controller.raft.RaftNode;
 import io.seqstore.controller.raft.RaftOptions;
@@ -19,6 +20,7 @@ import io.seqstore.controller.server.CommandQueue;
 import io.seqstore.controller.server.FailureDetector;
 import io.seqstore.controller.server.MetadataPublisher;
 import io.seqstore.controller.server.NodeChangeLog;
+import io.seqstore.controller.server.RebalanceScheduler;
 import io.seqstore.controller.state.Command;
 import io.seqstore.transport.Disconnection;
 import io.seqstore.transport.InboundMessage;
@@ -42,6 +44,8 @@ public final class ControllerServer implements AutoCloseable {
     private static final int TICKS_PER_SECOND = (int) (1_000 / FailureDetector.TICK_MILLIS);
 
     private final ScheduledExecutorService executor = ControlThreads.createExecutor("controller");
+    private final ScheduledExecutorService rebalanceExecutor = ControlThreads.createExecutor("rebalancer");
+    private final RebalanceScheduler rebalanceScheduler;
     private final Transport transport;
     private final String nodeName;
     private final Duration nodeTimeout;
@@ -69,6 +73,10 @@ public final class ControllerServer implements AutoCloseable {
         raft = new RaftNode(options, transport, new RaftListener());
         commandQueue = new CommandQueue(raft, executor);
         failureDetector = new FailureDetector(nodeTimeout.toMillis());
+        rebalanceScheduler = new RebalanceScheduler(
+                settings.get(ControllerSettings.LOW_WATERMARK_PERCENT),
+                settings.get(ControllerSettings.HIGH_WATERMARK_PERCENT),
+                settings.get(ControllerSettings.REBALANCE_DELAY));
         started = raft.start();
     }
 
@@ -85,6 +93,9 @@ public final class ControllerServer implements AutoCloseable {
         server.registerHandler(MessageTypes.CHANGE_VOTERS, server::handleVoterChange);
         transport.addDisconnectListener(server::probeDisconnectedNode);
         ControlThreads.scheduleRepeated(server.executor, FailureDetector.TICK_MILLIS, server::runTick);
+        transport.registerHandler(MessageTypes.REPORT_USAGE, server::handleUsage);
+        ControlThreads.scheduleRepeated(
+                server.rebalanceExecutor, RebalanceScheduler.INTERVAL_MILLIS, server::runRebalanceRound);
         return server;
     }
 
@@ -96,20 +107,9 @@ public final class ControllerServer implements AutoCloseable {
     /** Transfers the leadership, if this controller has it, and stops. Call it before closing the transport. */
     @Override
     public void close() {
-        transferLeadership().handle((ignored, failure) -> true).join();
         executor.shutdownNow();
+        rebalanceExecutor.shutdownNow();
         raft.close();
-    }
-
-    private CompletableFuture<?> transferLeadership() {
-        List<ControllerAddress> voters = raft.getLeaderTerm() > 0 ? raft.getVoters() : List.of();
-        for (ControllerAddress voter : voters) {
-            NodeMetadata node = state.metadata().findNode(voter.name());
-            if (node != null && node.isLive() && !voter.name().equals(nodeName)) {
-                return raft.transferLeadership(voter.name());
-            }
-        }
-        return CompletableFuture.completedFuture(false);
     }
 
     private void registerHandler(int messageType, Consumer<InboundMessage> handler) {
@@ -122,6 +122,19 @@ public final class ControllerServer implements AutoCloseable {
                         message.respondWithFailure(e);
                     }
                 }));
+    }
+
+    private void handleUsage(InboundMessage message) {
+        rebalanceExecutor.execute(
+                () -> rebalanceScheduler.recordUsage(message.getSender(), NodeUsage.readFrom(message.getPayload())));
+    }
+
+    /** Planning visits every shard, so it has its own thread and never delays a failover. */
+    private void runRebalanceRound() {
+        if (raft.getLeaderTerm() > 0) {
+            List<Command> commands = rebalanceScheduler.planRound(state.metadata(), FaultPoints.getWallClockMillis());
+            executor.execute(() -> proposeCommands(commands));
+        }
     }
 
     private void handleHeartbeat(InboundMessage message) {
@@ -255,7 +268,7 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     private void proposeCommands(List<Command> commands) {
-        if (!commands.isEmpty()) {
+        if (leaderTerm > 0 && !commands.isEmpty()) {
             commandQueue.submitCommands(commands);
         }
     }

@@ -5,6 +5,7 @@ import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class RaftMember implements AutoCloseable {
     private final RejoinGate gate;
     private final RatisStateMachine stateMachine;
     private final TransportRpc rpc;
+    private final LeaderFailover failover;
     private final RaftServer server;
     private final RaftServer.Division division;
 
@@ -67,11 +69,14 @@ final class RaftMember implements AutoCloseable {
         gate = new RejoinGate(new DirectoryFingerprint(options.directory()).isIntact());
         stateMachine = new RatisStateMachine(listener);
         rpc = new TransportRpc(transport, this);
+        failover = new LeaderFailover(options.nodeName(), this, transport);
+        List<RaftPeer> peers = registerPeers(options.initialVoters());
+        boolean isInitialVoter = knownEndpoints.containsKey(options.nodeName());
         Parameters parameters = new Parameters();
         parameters.put(TransportRpcType.PARAMETER_KEY, rpc, TransportRpc.class);
         server = RaftServer.newBuilder()
                 .setServerId(peerId)
-                .setGroup(RaftGroup.valueOf(GROUP_ID, registerPeers(options.initialVoters())))
+                .setGroup(RaftGroup.valueOf(GROUP_ID, isInitialVoter ? peers : List.of()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(options.createProperties(truncateCorruptLog))
                 .setParameters(parameters)
@@ -98,6 +103,14 @@ final class RaftMember implements AutoCloseable {
         return gate;
     }
 
+    LeaderFailover getFailover() {
+        return failover;
+    }
+
+    long getFlushIndex() {
+        return division.getRaftLog().getFlushIndex();
+    }
+
     DivisionInfo getInfo() {
         return division.getInfo();
     }
@@ -114,7 +127,11 @@ final class RaftMember implements AutoCloseable {
     }
 
     List<ControllerAddress> getVoters() {
-        return division.getRaftConf().getAllPeers().stream()
+        Collection<RaftPeer> peers = division.getRaftConf().getAllPeers();
+        if (peers.isEmpty()) {
+            return options.initialVoters();
+        }
+        return peers.stream()
                 .map(peer -> new ControllerAddress(
                         peer.getId().toString(),
                         knownEndpoints.getOrDefault(peer.getId().toString(), Endpoint.parse(peer.getAddress()))))

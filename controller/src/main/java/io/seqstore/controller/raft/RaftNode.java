@@ -7,45 +7,31 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.transport.InboundMessage;
-import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A controller's Raft service. It reopens Ratis after a disk failure, drives the {@link RejoinGate}, and replaces a
- * leader whose process has died without waiting for an election timeout. Thread-safe.
+ * A controller's Raft service. It reopens Ratis after a disk failure and drives the {@link RejoinGate}. Thread-safe.
  */
 public final class RaftNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
     private static final long TICK_MILLIS = 100;
     private static final int TICKS_PER_REOPEN = 10;
     private static final int TICKS_PER_WARNING = 100;
-    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
-    private static final int FAST_ELECTION_ATTEMPTS = 20;
-    private static final long FAST_ELECTION_RETRY_MILLIS = 10;
 
     /** Called on Ratis threads. */
     public interface Listener {
@@ -68,7 +54,7 @@ public final class RaftNode implements AutoCloseable {
     private final Listener listener;
     private final DirectoryFingerprint fingerprint;
     private volatile @Nullable RaftMember member;
-    private volatile long disconnectedLeaderTerm = -1;
+
     private long tickCount;
 
     public RaftNode(RaftOptions options, Transport transport, Listener listener) {
@@ -83,7 +69,7 @@ public final class RaftNode implements AutoCloseable {
         transport.registerHandler(
                 MessageTypes.RAFT_STATUS,
                 message -> message.respondWhenComplete(CompletableFuture.supplyAsync(
-                        () -> getStatus(getMember()).encode(), requestExecutor)));
+                        () -> getMember().getFailover().getStatus().encode(), requestExecutor)));
         for (int messageType = MessageTypes.RAFT_REQUEST_VOTE;
                 messageType <= MessageTypes.RAFT_START_ELECTION;
                 messageType++) {
@@ -126,66 +112,24 @@ public final class RaftNode implements AutoCloseable {
         return callMember(current -> current.setVoters(voters));
     }
 
-    public CompletableFuture<?> transferLeadership(String successorName) {
-        return callMember(current -> current.transferLeadership(successorName));
-    }
-
     /** Notes that {@code nodeName} refuses connections. */
     public void handleNodeDisconnected(String nodeName) {
         executor.execute(() -> {
             RaftMember current = member;
-            if (current != null
-                    && RaftPeerId.valueOf(nodeName).equals(current.getInfo().getLeaderId())) {
-                disconnectedLeaderTerm = current.getInfo().getCurrentTerm();
-                attemptFastElection(current, nodeName, FAST_ELECTION_ATTEMPTS);
+            if (current != null) {
+                current.getFailover().handleNodeDisconnected(nodeName, executor);
             }
         });
     }
 
+    /** Transfers the leadership first, if this controller has it. */
     @Override
     public void close() {
         executor.close();
+        if (getLeaderTerm() > 0) {
+            getMember().getFailover().transferLeadership();
+        }
         closeMember();
-    }
-
-    /** When a majority has lost the leader, only its member with the most advanced log stands, so the vote is not split. */
-    private void attemptFastElection(RaftMember current, String leaderName, int remainingAttempts) {
-        Map<String, VoterStatus> statuses = new ConcurrentHashMap<>();
-        var requests = current.getOtherVoters().stream()
-                .filter(voter -> !voter.name().equals(leaderName))
-                .map(voter -> requestStatus(voter, statuses::put));
-        CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
-                .whenCompleteAsync(
-                        (ignored, failure) -> {
-                            VoterStatus ownStatus = getStatus(current);
-                            statuses.put(options.nodeName(), ownStatus);
-                            if (!ownStatus.leaderDisconnected()
-                                    || statuses.values().stream()
-                                            .anyMatch(status -> status.term() > ownStatus.term())) {
-                                return;
-                            }
-                            String candidate = Collections.max(
-                                            new TreeMap<>(statuses).entrySet(),
-                                            Map.Entry.comparingByValue(Comparator.comparing(VoterStatus::lastEntry)))
-                                    .getKey();
-                            boolean hasMajority = statuses.values().stream()
-                                            .filter(VoterStatus::leaderDisconnected)
-                                            .count()
-                                    > current.getVoters().size() / 2;
-                            if (hasMajority && candidate.equals(options.nodeName())) {
-                                try {
-                                    current.startElection(RaftPeerId.valueOf(leaderName));
-                                } catch (IOException e) {
-                                    LOG.warn("cannot start an election: {}", e.toString());
-                                }
-                            } else if (remainingAttempts > 1) {
-                                executor.schedule(
-                                        () -> attemptFastElection(current, leaderName, remainingAttempts - 1),
-                                        FAST_ELECTION_RETRY_MILLIS,
-                                        TimeUnit.MILLISECONDS);
-                            }
-                        },
-                        executor);
     }
 
     private void superviseMember() {
@@ -204,6 +148,7 @@ public final class RaftNode implements AutoCloseable {
             } else if (current != null) {
                 updateGate(current);
                 current.startRequestedTerm();
+                current.getFailover().checkFlushProgress();
             }
         } catch (IOException | RuntimeException e) {
             if (!started.completeExceptionally(
@@ -227,8 +172,10 @@ public final class RaftNode implements AutoCloseable {
                         "this controller's directory may be empty or old, so it does not vote until it has heard from {}",
                         otherVoters);
             }
-            otherVoters.forEach(
-                    voter -> requestStatus(voter, gate::recordStatus).thenRun(() -> gate.tryOpen(names, false)));
+            VoterStatus.requestAll(transport, otherVoters, (voterName, status) -> {
+                gate.recordStatus(voterName, status);
+                gate.tryOpen(names, false);
+            });
         } else if (!gate.isTrusted()
                 && gate.isCaughtUp(current.getInfo().getCurrentTerm(), current.getLastEntry())
                 && current.getInfo().getLastAppliedIndex()
@@ -268,23 +215,9 @@ public final class RaftNode implements AutoCloseable {
         }
     }
 
-    private VoterStatus getStatus(RaftMember current) {
-        long term = current.getInfo().getCurrentTerm();
-        return new VoterStatus(
-                term, current.getLastEntry(), current.getGate().isTrusted(), term == disconnectedLeaderTerm);
-    }
-
-    private CompletableFuture<?> requestStatus(ControllerAddress voter, BiConsumer<String, VoterStatus> consumer) {
-        return transport
-                .request(voter.endpoint(), Lane.CONTROL, MessageTypes.RAFT_STATUS, new WireWriter(0), STATUS_TIMEOUT)
-                .thenAccept(response -> consumer.accept(voter.name(), VoterStatus.readFrom(response)));
-    }
-
     private WireWriter handleRaftRequest(InboundMessage message) {
         try {
-            if (message.getMessageType() == MessageTypes.RAFT_APPEND_ENTRIES) {
-                disconnectedLeaderTerm = -1;
-            }
+
             return new WireWriter()
                     .writeByteArray(getMember()
                             .getRpc()

@@ -9,8 +9,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 /**
  * Keeps a controller that may have lost votes or log entries from breaking Raft's assumptions.
  *
- * <p>After a start, the controller takes no part in Raft until it knows the status of all other voters, or of enough
- * trusted ones to form a majority without it. Whatever it promised before is known to one of those. It then accepts no
+ * <p>After a start, the controller takes no part in Raft until it knows the status of all other voters, or more than
+ * half of them report as trusted. Whatever it promised before is known to one of those. It then accepts no
  * leader of a lower term than they had, and supports only candidates, itself included, with a higher term and a log as
  * advanced as theirs. A controller whose directory shows no sign of replacement stops waiting after a timeout, so that a
  * bare majority can restart the cluster. Thread-safe.
@@ -39,7 +39,7 @@ final class RejoinGate {
                 statuses.values().stream().filter(VoterStatus::trusted).count();
         if (!open
                 && (statuses.keySet().containsAll(otherVoters)
-                        || trustedCount > (otherVoters.size() + 1) / 2
+                        || trustedCount > otherVoters.size() / 2
                         || (trusted && timedOut))) {
             open = true;
             minimumEntry = statuses.values().stream()

@@ -53,6 +53,7 @@ final class TransportRpc implements RaftServerRpc {
             case MessageTypes.RAFT_APPEND_ENTRIES -> {
                 var request = AppendEntriesRequestProto.parseFrom(bytes);
                 checkLeader(request.getLeaderTerm());
+                member.getFailover().handleLeaderMessage();
                 yield server.appendEntries(request);
             }
             case MessageTypes.RAFT_INSTALL_SNAPSHOT -> {
@@ -66,8 +67,12 @@ final class TransportRpc implements RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        return RequestVoteReplyProto.parseFrom(
-                sendRequest(MessageTypes.RAFT_REQUEST_VOTE, request.getServerRequest(), checkCandidate(request)));
+        byte[] reply = sendRequest(MessageTypes.RAFT_REQUEST_VOTE, request.getServerRequest(), checkCandidate(request));
+        // Ratis discards a vote that shows an empty log, so one intact controller of three could never be elected.
+        // The voter's RejoinGate has made the vote safe.
+        return RequestVoteReplyProto.parseFrom(reply).toBuilder()
+                .clearLastEntry()
+                .build();
     }
 
     @Override

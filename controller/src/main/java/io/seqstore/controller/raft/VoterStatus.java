@@ -1,7 +1,15 @@
 package io.seqstore.controller.raft;
 
+import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -12,6 +20,23 @@ import org.apache.ratis.server.protocol.TermIndex;
  */
 record VoterStatus(long term, TermIndex lastEntry, boolean trusted, boolean leaderDisconnected) {
     static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
+
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
+
+    /** Passes each answer to {@code consumer} with the voter's name, and completes when every request has ended. */
+    static CompletableFuture<?> requestAll(
+            Transport transport, List<ControllerAddress> voters, BiConsumer<String, VoterStatus> consumer) {
+        return CompletableFuture.allOf(voters.stream()
+                .map(voter -> transport
+                        .request(
+                                voter.endpoint(),
+                                Lane.CONTROL,
+                                MessageTypes.RAFT_STATUS,
+                                new WireWriter(0),
+                                REQUEST_TIMEOUT)
+                        .thenAccept(response -> consumer.accept(voter.name(), readFrom(response))))
+                .toArray(CompletableFuture[]::new));
+    }
 
     static VoterStatus readFrom(WireReader reader) {
         return new VoterStatus(

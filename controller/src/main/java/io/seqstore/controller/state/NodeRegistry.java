@@ -1,5 +1,8 @@
 package io.seqstore.controller.state;
 
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
@@ -74,7 +77,17 @@ final class NodeRegistry {
                 nowMillis,
                 node != null && node.draining(),
                 DiskState.NORMAL));
+        clearCopyFailures(name);
         return incarnation;
+    }
+
+    /** After a restart, the copy's next report decides whether it is usable. */
+    private void clearCopyFailures(String nodeName) {
+        for (ShardId shardId : List.copyOf(editor.getPlacement().getShardIds(nodeName))) {
+            ShardMetadata shard = editor.getMetadata().getShard(shardId);
+            editor.putShard(shard.withAssignedCopy(
+                    requireNonNull(shard.findAssignedCopy(nodeName)).withFailed(false)));
+        }
     }
 
     void setNodeState(Command.SetNodeState command, long nowMillis) {

@@ -1,0 +1,249 @@
+package io.seqstore.controller.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.state.Command;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Plans one round of relocations and primary handoffs. Copies leave draining and full nodes at once. Moves for rack
+ * diversity and for balance wait until node membership is stable, so that a restart moves no data.
+ *
+ * <p>A shard weighs 1 for its storage, plus its write rate relative to the mean.
+ */
+public final class Rebalancer {
+    private static final int MAX_RECOVERING_COPIES_PER_NODE = 4;
+    private static final int MAX_RELOCATIONS_PER_SOURCE = 8;
+    private static final int MAX_HANDOFFS_PER_TARGET = 4;
+    private static final double MIN_REFERENCE_WRITE_RATE = 250;
+
+    /** The load difference between two nodes, relative to the mean load, that does not justify copying data. */
+    private static final double LOAD_TOLERANCE = 0.2;
+
+    /** A move needs a load difference of this many shard weights. Above 1, no move is reversed by the next round. */
+    private static final double HYSTERESIS = 1.5;
+
+    private static final class NodeLoad {
+        double copyLoad;
+        double primaryLoad;
+        int recoveringCount;
+        int relocatingCount;
+        int handoffCount;
+    }
+
+    private final ClusterMetadata metadata;
+    private final PlacementIndex placement;
+    private final Map<ShardId, Double> writeRates;
+    private final double referenceWriteRate;
+    private final Predicate<NodeMetadata> isStable;
+    private final Map<String, NodeLoad> loads = new HashMap<>();
+    private final Set<ShardId> busyShards = new HashSet<>();
+    private final List<Command> commands = new ArrayList<>();
+
+    private Rebalancer(ClusterMetadata metadata, Map<ShardId, Double> writeRates, Predicate<NodeMetadata> isStable) {
+        this.metadata = metadata;
+        this.writeRates = writeRates;
+        this.isStable = isStable;
+        placement = PlacementIndex.of(metadata);
+        double totalWriteRate =
+                writeRates.values().stream().mapToDouble(Double::doubleValue).sum();
+        referenceWriteRate = Math.max(
+                MIN_REFERENCE_WRITE_RATE,
+                totalWriteRate / Math.max(1, metadata.getShards().size()));
+    }
+
+    /**
+     * Returns the commands of one round.
+     *
+     * @param writeRates operations per second; idle shards may be omitted
+     * @param isStable whether a node's state has been unchanged for the rebalance delay
+     */
+    public static List<Command> planMoves(
+            ClusterMetadata metadata, Map<ShardId, Double> writeRates, Predicate<NodeMetadata> isStable) {
+        return new Rebalancer(metadata, writeRates, isStable).planRound();
+    }
+
+    private List<Command> planRound() {
+        metadata.getShards().forEach(this::countShard);
+        List<NodeMetadata> nodes = metadata.getNodes().stream()
+                .filter(node -> node.descriptor().hasDataRole())
+                .sorted(Comparator.comparingDouble(node -> -getLoad(node.name()).copyLoad))
+                .toList();
+        for (NodeMetadata node : nodes) {
+            if (node.draining() || node.diskState() == DiskState.ABOVE_HIGH_WATERMARK) {
+                evacuateNode(node);
+            }
+        }
+        if (nodes.stream()
+                .allMatch(node -> isStable.test(node)
+                        && (node.isLive() || placement.getShardIds(node.name()).isEmpty()))) {
+            var copyLoads = nodes.stream()
+                    .filter(node -> node.isLive() && !node.draining())
+                    .mapToDouble(node -> getLoad(node.name()).copyLoad)
+                    .summaryStatistics();
+            Set<String> racks = nodes.stream().map(NodeMetadata::rack).collect(Collectors.toSet());
+            nodes.forEach(node -> separateFailureDomains(node, racks.size()));
+            nodes.forEach(node -> balanceCopies(node, copyLoads.getMin(), copyLoads.getAverage() * LOAD_TOLERANCE));
+        }
+        nodes.forEach(this::balancePrimaries);
+        return commands;
+    }
+
+    private void countShard(ShardMetadata shard) {
+        boolean busy = shard.handoffNode() != null || !metadata.hasStartedPrimary(shard);
+        for (AssignedCopy copy : shard.assignedCopies()) {
+            NodeLoad load = getLoad(copy.nodeName());
+            boolean leaving = copy.retiring()
+                    || shard.assignedCopies().stream().anyMatch(other -> other.replacedCopyId() == copy.copyId());
+            NodeMetadata node = metadata.getNode(copy.nodeName());
+            boolean recovering = node.isReachable() && !ClusterMetadata.isCopyStarted(shard, node);
+            load.copyLoad += leaving ? 0 : computeWeight(shard);
+            load.relocatingCount += leaving ? 1 : 0;
+            load.recoveringCount += recovering && shard.primaryNode() != null ? 1 : 0;
+            if (copy.nodeName().equals(shard.handoffNode() != null ? shard.handoffNode() : shard.primaryNode())) {
+                load.primaryLoad += computeWeight(shard);
+            }
+            busy |= leaving || recovering;
+        }
+        if (busy) {
+            busyShards.add(shard.shardId());
+        }
+    }
+
+    private void evacuateNode(NodeMetadata source) {
+        for (ShardMetadata shard : listMovableShards(source)) {
+            if (source.draining() || getLoad(source.name()).relocatingCount == 0) {
+                moveCopy(shard, source, target -> source.draining() || isHarmlessMove(shard, source, target));
+            }
+        }
+    }
+
+    private void separateFailureDomains(NodeMetadata source, int rackCount) {
+        for (ShardMetadata shard : listMovableShards(source)) {
+            List<NodeDescriptor> holders = shard.assignedCopies().stream()
+                    .map(copy -> metadata.getNode(copy.nodeName()).descriptor())
+                    .toList();
+            if (holders.stream().map(NodeDescriptor::rack).distinct().count() < Math.min(rackCount, holders.size())
+                    || holders.stream().map(NodeDescriptor::hostId).distinct().count() < holders.size()) {
+                List<NodePlacement> peers = NodeSelector.listPeers(placement, shard, source.name());
+                double conflictCost = NodeSelector.computeConflictCost(source, peers);
+                moveCopy(shard, source, target -> NodeSelector.computeConflictCost(target, peers) < conflictCost);
+            }
+        }
+    }
+
+    private void balanceCopies(NodeMetadata source, double minimumLoad, double tolerance) {
+        NodeLoad load = getLoad(source.name());
+        for (ShardMetadata shard : listMovableShards(source)) {
+            double targetLoadLimit = load.copyLoad - Math.max(tolerance, HYSTERESIS * computeWeight(shard));
+            if (targetLoadLimit > minimumLoad && load.relocatingCount == 0) {
+                moveCopy(
+                        shard,
+                        source,
+                        target -> getLoad(target.name()).copyLoad < targetLoadLimit
+                                && isHarmlessMove(shard, source, target));
+            }
+        }
+    }
+
+    private void balancePrimaries(NodeMetadata source) {
+        NodeLoad load = getLoad(source.name());
+        for (ShardMetadata shard : listMovableShards(source)) {
+            if (!source.name().equals(shard.primaryNode())) {
+                continue;
+            }
+            double weight = computeWeight(shard);
+            shard.inSyncCopies().stream()
+                    .map(copy -> metadata.getNode(copy.nodeName()))
+                    .filter(node -> node.isLive() && !node.draining() && isStable.test(node))
+                    .map(NodeMetadata::name)
+                    .filter(target -> getLoad(target).handoffCount < MAX_HANDOFFS_PER_TARGET)
+                    .min(Comparator.comparingDouble(target -> getLoad(target).primaryLoad))
+                    .filter(target -> getLoad(target).primaryLoad < load.primaryLoad - HYSTERESIS * weight)
+                    .ifPresent(target -> {
+                        commands.add(new Command.MovePrimary(shard.shardId(), target));
+                        load.primaryLoad -= weight;
+                        getLoad(target).primaryLoad += weight;
+                        getLoad(target).handoffCount++;
+                        busyShards.add(shard.shardId());
+                    });
+        }
+    }
+
+    private void moveCopy(ShardMetadata shard, NodeMetadata source, Predicate<NodeMetadata> targetFilter) {
+        NodeLoad sourceLoad = getLoad(source.name());
+        if (sourceLoad.relocatingCount >= MAX_RELOCATIONS_PER_SOURCE) {
+            return;
+        }
+        // Waiting for the best rack is better than a second move out of a worse one.
+        String bestTarget = NodeSelector.selectNode(placement, shard, source.name(), targetFilter);
+        String target = bestTarget == null
+                ? null
+                : NodeSelector.selectNode(
+                        placement,
+                        shard,
+                        source.name(),
+                        targetFilter.and(
+                                node -> getLoad(node.name()).recoveringCount < MAX_RECOVERING_COPIES_PER_NODE));
+        if (bestTarget == null
+                || target == null
+                || computeConflictCost(shard, source, metadata.getNode(target))
+                        > computeConflictCost(shard, source, metadata.getNode(bestTarget))) {
+            return;
+        }
+        commands.add(new Command.MoveCopy(shard.shardId(), source.name(), target));
+        placement.replaceShard(
+                shard,
+                shard.withAssignedCopy(AssignedCopy.of(
+                        requireNonNull(shard.findAssignedCopy(source.name())).copyId(), target)));
+        busyShards.add(shard.shardId());
+        sourceLoad.copyLoad -= computeWeight(shard);
+        sourceLoad.relocatingCount++;
+        getLoad(target).copyLoad += computeWeight(shard);
+        getLoad(target).recoveringCount++;
+    }
+
+    private boolean isHarmlessMove(ShardMetadata shard, NodeMetadata source, NodeMetadata target) {
+        return target.diskState() == DiskState.NORMAL
+                && computeConflictCost(shard, source, target) <= computeConflictCost(shard, source, source);
+    }
+
+    private double computeConflictCost(ShardMetadata shard, NodeMetadata source, NodeMetadata target) {
+        return NodeSelector.computeConflictCost(target, NodeSelector.listPeers(placement, shard, source.name()));
+    }
+
+    /** Lists first the shards of the indices that have the most copies on {@code node}. */
+    private List<ShardMetadata> listMovableShards(NodeMetadata node) {
+        Map<Long, Integer> copyCounts = placement.getPlacement(node.name()).copyCountsByIndex;
+        return placement.getShardIds(node.name()).stream()
+                .filter(shardId -> node.isLive() && !busyShards.contains(shardId))
+                .sorted(Comparator.comparingInt((ShardId shardId) -> -copyCounts.getOrDefault(shardId.indexId(), 0))
+                        // Nodes order equal indices differently, so that a new node receives shards of all indices.
+                        .thenComparingLong(shardId -> (shardId.indexId() + node.incarnation()) * 0x9E3779B97F4A7C15L))
+                .map(metadata::getShard)
+                .toList();
+    }
+
+    private double computeWeight(ShardMetadata shard) {
+        return 1 + writeRates.getOrDefault(shard.shardId(), 0.0) / referenceWriteRate;
+    }
+
+    private NodeLoad getLoad(String nodeName) {
+        return loads.computeIfAbsent(nodeName, ignored -> new NodeLoad());
+    }
+}

@@ -1,0 +1,75 @@
+package io.seqstore.controller.server;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.controller.allocation.Rebalancer;
+import io.seqstore.controller.protocol.NodeUsage;
+import io.seqstore.controller.state.Command;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns usage reports into disk states and smoothed write rates, and decides when to plan. Not thread-safe. */
+public final class RebalanceScheduler {
+    public static final long INTERVAL_MILLIS = 1_000;
+
+    /** A burst must last minutes before it justifies copying a shard. */
+    private static final double SMOOTHING_SECONDS = 600;
+
+    private static final int ROUNDS_PER_IDLE_PLAN = 10;
+
+    private final double lowWatermark;
+    private final double highWatermark;
+    private final Duration rebalanceDelay;
+    private final Map<String, NodeUsage> usageByNode = new HashMap<>();
+    private final Map<ShardId, Double> writeRates = new HashMap<>();
+    private long plannedVersion;
+    private long roundCount;
+
+    public RebalanceScheduler(int lowWatermarkPercent, int highWatermarkPercent, Duration rebalanceDelay) {
+        lowWatermark = lowWatermarkPercent / 100.0;
+        highWatermark = highWatermarkPercent / 100.0;
+        this.rebalanceDelay = rebalanceDelay;
+    }
+
+    public void recordUsage(String nodeName, NodeUsage usage) {
+        usageByNode.put(nodeName, usage);
+    }
+
+    /** Called every {@link #INTERVAL_MILLIS} on the leader. */
+    public List<Command> planRound(ClusterMetadata metadata, long nowMillis) {
+        List<Command> commands = new ArrayList<>();
+        double smoothing = INTERVAL_MILLIS / 1_000.0 / SMOOTHING_SECONDS;
+        writeRates.keySet().removeIf(shardId -> metadata.findIndex(shardId.indexId()) == null);
+        writeRates.replaceAll((shardId, rate) -> rate * (1 - smoothing));
+        for (NodeMetadata node : metadata.getNodes()) {
+            NodeUsage usage = usageByNode.get(node.name());
+            if (usage != null && node.isLive()) {
+                usage.writeRates().forEach((shardId, rate) -> writeRates.merge(shardId, rate * smoothing, Double::sum));
+                if (classifyDisk(usage) != node.diskState()) {
+                    commands.add(new Command.SetDiskState(node.name(), classifyDisk(usage)));
+                }
+            }
+        }
+        if (++roundCount % ROUNDS_PER_IDLE_PLAN == 0 || metadata.getVersion() != plannedVersion) {
+            plannedVersion = metadata.getVersion();
+            commands.addAll(Rebalancer.planMoves(
+                    metadata,
+                    writeRates,
+                    node -> !rebalanceDelay.isNegative()
+                            && Math.abs(nowMillis - node.stateSinceMillis()) >= rebalanceDelay.toMillis()));
+        }
+        return commands;
+    }
+
+    private DiskState classifyDisk(NodeUsage usage) {
+        if (usage.diskUsedFraction() > highWatermark) {
+            return DiskState.ABOVE_HIGH_WATERMARK;
+        }
+        return usage.diskUsedFraction() > lowWatermark ? DiskState.ABOVE_LOW_WATERMARK : DiskState.NORMAL;
+    }
+}

@@ -1,0 +1,165 @@
+package io.seqstore.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.controller.protocol.ControllerMembership;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ControllerClusterTest {
+    @TempDir
+    Path directory;
+
+    private EmbeddedControllers cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new EmbeddedControllers(directory, "a", "b", "c");
+        putEntry("first", "1");
+        List.of("a", "b", "c").forEach(this::awaitTrusted);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void survivesTheDeathOfSuccessiveLeaders() throws IOException {
+        for (int round = 0; round < 3; round++) {
+            String leader = cluster.findLeader();
+            cluster.killMembers(leader);
+            cluster.getAnyClient()
+                    .waitForMetadata(metadata -> !metadata.getNode(leader).isReachable(), Duration.ofSeconds(30))
+                    .join();
+            putEntry("round-" + round, "1");
+            cluster.startMembers(leader);
+            cluster.awaitRegistrations();
+            assertThat(cluster.getClient(leader).getMetadata().getEntries("test"))
+                    .hasSize(round + 2);
+        }
+    }
+
+    @Test
+    void followerWithAnEmptyDiskReceivesASnapshotAndThenFormsAQuorum() throws IOException {
+        for (int entryNumber = 0; entryNumber < 40; entryNumber++) {
+            putEntry("large", "1".repeat(100_000));
+        }
+        List<String> followers = cluster.findFollowers();
+        cluster.killMembers(followers.getFirst());
+        eraseDisk(followers.getFirst());
+        cluster.startMembers(followers.getFirst());
+        cluster.awaitRegistrations();
+        awaitTrusted(followers.getFirst());
+        cluster.killMembers(followers.getLast());
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(3);
+    }
+
+    @Test
+    void oneIntactDiskOfThreeRestoresTheMetadata() throws IOException {
+        String leader = cluster.findLeader();
+        List<String> followers = cluster.findFollowers();
+        cluster.killMembers("a", "b", "c");
+        eraseDisk(followers.getFirst());
+        eraseDisk(followers.getLast());
+        cluster.startMembers(followers.getFirst(), followers.getLast());
+        assertNoMetadataIsServed();
+        cluster.startMembers(leader);
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+    }
+
+    @Test
+    void oldDiskAndLaggingFollowerDoNotFormAQuorum() throws IOException {
+        cluster.killMembers("a", "b");
+        try (Stream<Path> paths = Files.walk(directory.resolve("a"))) {
+            for (Path path : paths.toList()) {
+                Files.copy(
+                        path,
+                        directory
+                                .resolve("image")
+                                .resolve(directory.resolve("a").relativize(path)));
+            }
+        }
+        cluster.startMembers("a");
+        putEntry("only-on-a-and-c", "1");
+        cluster.killMembers("a", "c");
+        eraseDisk("a");
+        Files.move(directory.resolve("image"), directory.resolve("a"));
+        cluster.startMembers("a", "b");
+        assertNoMetadataIsServed();
+        cluster.startMembers("c");
+        assertThat(putEntry("last", "1").findEntry("test", "only-on-a-and-c")).isNotNull();
+    }
+
+    @Test
+    void controllerWithACorruptLogRejoins() throws IOException {
+        cluster.killMembers("a");
+        try (Stream<Path> paths = Files.walk(directory.resolve("a"))) {
+            for (Path path : paths.filter(file -> file.getFileName().toString().matches("log_.*|snapshot.*\\d"))
+                    .toList()) {
+                byte[] bytes = Files.readAllBytes(path);
+                bytes[20] ^= 1;
+                Files.write(path, bytes);
+            }
+        }
+        Files.delete(directory.resolve("a/controller/marker"));
+        cluster.startMembers("a");
+        awaitTrusted("a");
+        cluster.killMembers("b");
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+    }
+
+    @Test
+    void replacesAController() throws IOException {
+        cluster.killMembers("a");
+        cluster.startMembers("d");
+        cluster.awaitRegistrations();
+        ControllerMembership membership = cluster.getAnyClient()
+                .changeVoters(cluster.getAddress("d"), "a")
+                .join();
+        assertThat(membership.voters()).extracting(ControllerAddress::name).containsExactly("b", "c", "d");
+        awaitTrusted("d");
+        cluster.killMembers("b");
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+    }
+
+    private ClusterMetadata putEntry(String name, String json) {
+        return cluster.getAnyClient()
+                .executeTransaction(List.of(new MetadataChange.PutEntry("test", name, json, MetadataEntry.ANY_VERSION)))
+                .join();
+    }
+
+    private void assertNoMetadataIsServed() {
+        var served =
+                cluster.getAnyClient().waitForMetadata(metadata -> metadata.getVersion() > 0, Duration.ofSeconds(3));
+        assertThatThrownBy(served::join).hasCauseInstanceOf(TimeoutException.class);
+    }
+
+    private void eraseDisk(String name) throws IOException {
+        Files.move(directory.resolve(name), directory.resolve("erased-" + name));
+    }
+
+    private void awaitTrusted(String name) {
+        Path marker = directory.resolve(name).resolve("controller/marker");
+        for (int attempt = 0; attempt < 3_000 && !Files.exists(marker); attempt++) {
+            java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+        }
+        assertThat(marker).exists();
+    }
+}

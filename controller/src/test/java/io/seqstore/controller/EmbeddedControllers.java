@@ -1,0 +1,127 @@
+package io.seqstore.controller;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.transport.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Controllers with real sockets and directories in this process. Each also runs a client and is registered. */
+final class EmbeddedControllers implements AutoCloseable {
+    private static final int SNAPSHOT_INTERVAL = 16;
+
+    private record Member(
+            Transport transport,
+            ControllerServer server,
+            ControllerClient client,
+            CompletableFuture<Long> registration) {}
+
+    private final Path directory;
+    private final Map<String, ControllerAddress> addresses = new TreeMap<>();
+    private final Map<String, Member> members = new TreeMap<>();
+    private final String initialVoters;
+
+    EmbeddedControllers(Path directory, String... voterNames) throws IOException {
+        this.directory = directory;
+        initialVoters = Arrays.stream(voterNames)
+                .map(name -> getAddress(name).toString())
+                .collect(Collectors.joining(","));
+        startMembers(voterNames);
+        awaitRegistrations();
+    }
+
+    ControllerAddress getAddress(String name) {
+        return addresses.computeIfAbsent(
+                name, ignored -> new ControllerAddress(name, new Endpoint("127.0.0.1", findFreePort())));
+    }
+
+    ControllerClient getClient(String name) {
+        return members.get(name).client;
+    }
+
+    ControllerClient getAnyClient() {
+        return members.values().iterator().next().client;
+    }
+
+    String findLeader() {
+        return getAnyClient().changeVoters(null, null).join().leaderName();
+    }
+
+    List<String> findFollowers() {
+        String leader = findLeader();
+        return members.keySet().stream().filter(name -> !name.equals(leader)).toList();
+    }
+
+    void startMembers(String... names) throws IOException {
+        for (String name : names) {
+            Settings settings = new Settings(Map.of(
+                            "node.name",
+                            name,
+                            "node.processors",
+                            "1",
+                            "cluster.controllers",
+                            initialVoters,
+                            "cluster.controller_rejoin_timeout",
+                            "500ms"))
+                    .withValue("cluster.name", directory.getFileName())
+                    .withValue("path.data", directory.resolve(name))
+                    .withValue("transport.port", getAddress(name).endpoint().port());
+            Transport transport = Transport.start(settings, null);
+            ControllerServer server = ControllerServer.start(settings, transport, SNAPSHOT_INTERVAL);
+            ControllerClient client = ControllerClient.start(settings, transport);
+            members.put(
+                    name,
+                    new Member(
+                            transport,
+                            server,
+                            client,
+                            client.registerNode(transport.getLocalEndpoint(), name, () -> 0)));
+        }
+    }
+
+    void awaitRegistrations() {
+        members.values()
+                .forEach(member ->
+                        member.registration.orTimeout(60, TimeUnit.SECONDS).join());
+    }
+
+    /** Closes the sockets first, so that the others see what they see when a process is killed. */
+    void killMembers(String... names) {
+        List<Member> killed = Arrays.stream(names).map(members::remove).toList();
+        killed.forEach(member -> member.transport.close());
+        for (Member member : killed) {
+            member.client.close();
+            member.server.close();
+        }
+    }
+
+    @Override
+    public void close() {
+        killMembers(members.keySet().toArray(String[]::new));
+    }
+
+    private int findFreePort() {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                if (addresses.values().stream()
+                        .noneMatch(address -> address.endpoint().port() == port)) {
+                    return socket.getLocalPort();
+                }
+            } catch (IOException e) {
+                // The port is in use; the loop draws another.
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.seqstore.controller.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.PlacementIndex;
+import io.seqstore.controller.allocation.Rebalancer;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AllocationTest {
+    @Test
+    void handlesARackRestartWithOneThousandNodesAndFortyThousandShards() {
+        ModelCluster cluster = new ModelCluster(1_000, 25);
+        cluster.reportCost("register");
+        for (int indexNumber = 0; indexNumber < 40; indexNumber++) {
+            cluster.createIndex("logs-" + indexNumber, 1_000);
+        }
+        cluster.settleShards();
+        cluster.reportCost("create");
+        assertGreenOnDistinctRacks(cluster);
+        PlacementIndex placement = PlacementIndex.of(cluster.getMetadata());
+        IntSummaryStatistics peerCounts = cluster.getMetadata().getNodes().stream()
+                .mapToInt(node -> placement.getPeerCount(node.name()))
+                .summaryStatistics();
+        WireWriter snapshot = new WireWriter();
+        cluster.getStateMachine().writeSnapshot(snapshot);
+        System.out.printf(
+                "peers=%s copies=%s primaries=%s snapshotBytes=%d%n",
+                peerCounts, countCopies(cluster), countPrimaries(cluster), snapshot.getLength());
+        assertThat(peerCounts.getMax()).isLessThanOrEqualTo(32);
+        assertThat(countCopies(cluster).getMax()).isLessThanOrEqualTo(132);
+
+        List<String> rack = cluster.getMetadata().getNodes().stream()
+                .filter(node -> node.rack().equals("rack-3"))
+                .map(NodeMetadata::name)
+                .toList();
+        cluster.setNodeState(NodeState.ABSENT, rack);
+        assertThat(ClusterHealth.ofCluster(cluster.getMetadata()).status()).isEqualTo(ClusterHealth.Status.YELLOW);
+        assertThat(cluster.getDeltaBytes()).isLessThan(snapshot.getLength() / 20);
+        cluster.reportCost("rack failure");
+        cluster.settleShards();
+        cluster.advanceTime(120_000);
+        cluster.applyCommands(rack.stream()
+                .map(name -> cluster.createRegistration(name, "rack-3", "disk", 0))
+                .toList());
+        cluster.settleShards();
+        assertThat(cluster.getEntryCount()).isEqualTo(3);
+        cluster.reportCost("removal, registration and admission");
+        assertGreenOnDistinctRacks(cluster);
+        PlacementIndex placementAfterRestart = PlacementIndex.of(cluster.getMetadata());
+        assertThat(rack)
+                .allMatch(name -> placementAfterRestart.getShardIds(name).equals(placement.getShardIds(name)));
+    }
+
+    @Test
+    void handsPrimariesBackWithoutMovingCopies() {
+        ModelCluster cluster = createSmallCluster();
+        cluster.restartNode("n0", "disk", 0);
+        cluster.settleShards();
+        assertThat(countPrimaries(cluster).getMin()).isZero();
+        assertThat(Rebalancer.planMoves(cluster.getMetadata(), Map.of(), node -> false))
+                .isEmpty();
+        assertThat(cluster.rebalanceShards(Map.of())).allMatch(Command.MovePrimary.class::isInstance);
+        assertThat(countPrimaries(cluster).getMin()).isGreaterThanOrEqualTo(9);
+    }
+
+    @Test
+    void fillsAddedNodes() {
+        ModelCluster cluster = createSmallCluster();
+        IntStream.range(0, 4)
+                .forEach(number -> cluster.applyCommand(
+                        cluster.createRegistration("added-" + number, "rack-" + number, "disk", 0)));
+        cluster.rebalanceShards(Map.of());
+        assertThat(countCopies(cluster).getMax() - countCopies(cluster).getMin())
+                .isLessThanOrEqualTo(5);
+        assertGreenOnDistinctRacks(cluster);
+    }
+
+    @Test
+    void emptiesDrainingAndFullNodes() {
+        ModelCluster cluster = createSmallCluster();
+        Set<ShardId> shardsAboveLowWatermark =
+                PlacementIndex.of(cluster.getMetadata()).getShardIds("n2");
+        cluster.applyCommands(List.of(
+                new Command.SetDraining("n0", true),
+                new Command.SetDiskState("n1", DiskState.ABOVE_HIGH_WATERMARK),
+                new Command.SetDiskState("n2", DiskState.ABOVE_LOW_WATERMARK)));
+        cluster.rebalanceShards(Map.of());
+        PlacementIndex placement = PlacementIndex.of(cluster.getMetadata());
+        assertThat(List.of("n0", "n1"))
+                .allMatch(name -> placement.getShardIds(name).isEmpty());
+        assertThat(placement.getShardIds("n2")).isEqualTo(shardsAboveLowWatermark);
+        assertGreenOnDistinctRacks(cluster);
+    }
+
+    @Test
+    void spreadsWriteLoad() {
+        ModelCluster cluster = createSmallCluster();
+        Map<ShardId, Double> writeRates = PlacementIndex.of(cluster.getMetadata()).getShardIds("n0").stream()
+                .limit(12)
+                .collect(Collectors.toMap(Function.identity(), shardId -> 7_500.0));
+        cluster.rebalanceShards(writeRates);
+        assertThat(countPerNode(cluster, (shard, name) -> writeRates.containsKey(shard.shardId()))
+                        .getMax())
+                .isLessThanOrEqualTo(6);
+    }
+
+    @Test
+    void separatesCopiesWhenARackIsAdded() {
+        ModelCluster cluster = new ModelCluster(4, 2);
+        cluster.createIndex("logs", 8);
+        cluster.settleShards();
+        cluster.applyCommand(cluster.createRegistration("added", "rack-2", "disk", 0));
+        cluster.rebalanceShards(Map.of());
+        assertGreenOnDistinctRacks(cluster);
+    }
+
+    private static ModelCluster createSmallCluster() {
+        ModelCluster cluster = new ModelCluster(12, 4);
+        IntStream.range(0, 10).forEach(number -> cluster.createIndex("logs-" + number, 12));
+        cluster.settleShards();
+        return cluster;
+    }
+
+    private static IntSummaryStatistics countCopies(ModelCluster cluster) {
+        return countPerNode(cluster, (shard, name) -> true);
+    }
+
+    private static IntSummaryStatistics countPrimaries(ModelCluster cluster) {
+        return countPerNode(cluster, (shard, name) -> name.equals(shard.primaryNode()));
+    }
+
+    private static IntSummaryStatistics countPerNode(
+            ModelCluster cluster, BiFunction<ShardMetadata, String, Boolean> filter) {
+        ClusterMetadata metadata = cluster.getMetadata();
+        PlacementIndex placement = PlacementIndex.of(metadata);
+        return metadata.getNodes().stream()
+                .map(NodeMetadata::name)
+                .mapToInt(name -> (int) placement.getShardIds(name).stream()
+                        .filter(shardId -> filter.apply(metadata.getShard(shardId), name))
+                        .count())
+                .summaryStatistics();
+    }
+
+    private static void assertGreenOnDistinctRacks(ModelCluster cluster) {
+        ClusterMetadata metadata = cluster.getMetadata();
+        assertThat(ClusterHealth.ofCluster(metadata).status()).isEqualTo(ClusterHealth.Status.GREEN);
+        assertThat(metadata.getShards().stream()
+                        .filter(shard -> shard.assignedCopies().size() != 3
+                                || shard.inSyncCopies().stream()
+                                                .map(copy -> metadata.getNode(copy.nodeName())
+                                                        .rack())
+                                                .distinct()
+                                                .count()
+                                        != 3)
+                        .limit(3))
+                .isEmpty();
+    }
+}

@@ -1,0 +1,259 @@
+package io.seqstore.controller.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ControllerStateMachineTest {
+    private static final long DELAYED_TIMEOUT_MILLIS = 600_000;
+
+    private final ModelCluster cluster = new ModelCluster(6, 3);
+    private String primary;
+    private List<String> replicas;
+    private List<String> holders;
+
+    @BeforeEach
+    void createShard() {
+        cluster.createIndex("logs", 1);
+        cluster.settleShards();
+        primary = getShard().primaryNode();
+        holders = getAssignedNodes();
+        replicas = holders.stream().filter(name -> !name.equals(primary)).toList();
+    }
+
+    @Test
+    void newShardStartsInTermOneOnDistinctRacks() {
+        assertThat(getShard().primaryTerm()).isEqualTo(1);
+        assertThat(getShard().inSyncCopies())
+                .extracting(
+                        copy -> cluster.getMetadata().getNode(copy.nodeName()).rack())
+                .hasSize(3)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void promotionKeepsTheInSyncSetAndFencesTheOldPrimary() {
+        ShardMetadata before = getShard();
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        requestInSyncSet(
+                before.primaryTerm(),
+                getShard().inSyncVersion(),
+                List.of(getShard().findPrimary()));
+        requestInSyncSet(2, before.inSyncVersion(), List.of(getShard().findPrimary()));
+        assertThat(getShard().primaryNode()).isIn(replicas);
+        assertThat(getShard().primaryTerm()).isEqualTo(2);
+        assertThat(getShard().inSyncCopies()).isEqualTo(before.inSyncCopies());
+    }
+
+    @Test
+    void matchingRequestIsCommittedEvenIfItChangesNothing() {
+        ShardMetadata before = getShard();
+        requestInSyncSet(1, before.inSyncVersion(), before.inSyncCopies());
+        assertThat(getShard().inSyncVersion()).isGreaterThan(before.inSyncVersion());
+    }
+
+    @Test
+    void restartedPrimaryYieldsToACopyThatHasNotRestarted() {
+        cluster.restartNode(replicas.getFirst(), "disk", 0);
+        cluster.restartNode(primary, "disk", 0);
+        assertThat(getShard().primaryNode()).isEqualTo(replicas.getLast());
+    }
+
+    @Test
+    void mostAdvancedCopyWinsAfterAllHaveRestarted() {
+        cluster.setNodeState(NodeState.ABSENT, holders);
+        holders.forEach(name -> cluster.restartNode(name, "disk", 0));
+        reportCopy(primary, true, 10);
+        reportCopy(replicas.getFirst(), true, 30);
+        assertThat(getShard().primaryNode()).isNull();
+        reportCopy(replicas.getLast(), true, 20);
+        assertThat(getShard().primaryNode()).isEqualTo(replicas.getFirst());
+        assertThat(cluster.getMetadata().hasStartedPrimary(getShard())).isTrue();
+    }
+
+    @Test
+    void onlyReturningCopyIsPromotedAfterABoundedWaitDespiteAClockJump() {
+        cluster.setNodeState(NodeState.ABSENT, holders);
+        cluster.restartNode(replicas.getLast(), "disk", 0);
+        reportCopy(replicas.getLast(), true, 10);
+        cluster.advanceTime(-500_000);
+        assertThat(getShard().primaryNode()).isNull();
+        cluster.advanceTime(PrimarySelector.REPORT_TIMEOUT_MILLIS);
+        assertThat(getShard().primaryNode()).isEqualTo(replicas.getLast());
+    }
+
+    @Test
+    void oldAndErasedDisksAreNeverCandidatesEvenAfterAnotherRestart() {
+        cluster.applyCommand(new Command.RecordLogPosition(
+                primary, cluster.getMetadata().getNode(primary).incarnation(), 500));
+        cluster.setNodeState(NodeState.ABSENT, holders);
+        cluster.restartNode(primary, "disk", 499);
+        cluster.restartNode(primary, "disk", 900);
+        cluster.restartNode(replicas.getFirst(), "new-disk", 0);
+        cluster.settleShards();
+        cluster.advanceTime(DELAYED_TIMEOUT_MILLIS);
+        assertThat(getShard().primaryNode()).isNull();
+        assertThatThrownBy(() -> cluster.applyCommand(new Command.RemoveNode(replicas.getLast())))
+                .hasMessageContaining("last copy");
+        cluster.restartNode(replicas.getLast(), "disk", 0);
+        cluster.settleShards();
+        assertThat(getShard().primaryNode()).isEqualTo(replicas.getLast());
+    }
+
+    @Test
+    void failedCopyIsNoCandidateUntilItsNodeRestarts() {
+        reportCopy(replicas.getFirst(), false, -1);
+        reportCopy(primary, false, -1);
+        assertThat(getShard().primaryNode()).isEqualTo(replicas.getLast());
+        reportCopy(replicas.getLast(), false, -1);
+        assertThat(getShard().primaryNode()).isNull();
+        cluster.restartNode(primary, "disk", 0);
+        reportCopy(primary, true, 5);
+        assertThat(getShard().primaryNode()).isEqualTo(primary);
+    }
+
+    @Test
+    void registrationIsIdempotentAndRejectsADelayedProcess() {
+        Command delayed = cluster.createRegistration("n0", "rack-0", "disk", 0);
+        Command current = cluster.createRegistration("n0", "rack-0", "disk", 0);
+        long incarnation = cluster.applyCommand(current);
+        assertThatThrownBy(() -> cluster.applyCommand(delayed)).hasMessageContaining("incarnation");
+        assertThat(cluster.applyCommand(current)).isEqualTo(incarnation);
+    }
+
+    @Test
+    void handoffIsForcedAfterATimeout() {
+        cluster.setNodeState(NodeState.STOPPING, List.of(primary));
+        String successor = getShard().handoffNode();
+        assertThat(getShard().primaryNode()).isEqualTo(primary);
+        cluster.advanceTime(PrimarySelector.HANDOFF_TIMEOUT_MILLIS);
+        assertThat(getShard().primaryNode()).isEqualTo(successor).isIn(replicas);
+    }
+
+    @Test
+    void returningCopyCancelsADelayedRebuild() {
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.settleShards();
+        cluster.advanceTime(DELAYED_TIMEOUT_MILLIS - 1);
+        assertThat(getAssignedNodes()).isEqualTo(holders);
+        cluster.advanceTime(1);
+        assertThat(getAssignedNodes()).hasSize(4);
+        cluster.restartNode(primary, "disk", 0);
+        List<InSyncCopy> members = new ArrayList<>(getShard().inSyncCopies());
+        members.add(PrimarySelector.createInSyncCopy(
+                getShard(), primary, cluster.getMetadata().getNode(primary).incarnation()));
+        requestInSyncSet(2, getShard().inSyncVersion(), members);
+        assertThat(getAssignedNodes()).isEqualTo(holders);
+    }
+
+    @Test
+    void unwritableShardRebuildsOnlyWhatItNeedsWithoutTheDelay() {
+        cluster.setNodeState(NodeState.ABSENT, replicas);
+        cluster.advanceTime(CopyPlanner.UNWRITABLE_DELAY_MILLIS);
+        cluster.settleShards();
+        assertThat(getShard().inSyncCopies()).hasSize(2);
+        assertThat(getAssignedNodes()).hasSize(4).containsAll(holders);
+    }
+
+    @Test
+    void removedNodeIsReplacedAtOnce() {
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.settleShards();
+        cluster.applyCommand(new Command.RemoveNode(primary));
+        assertThat(getAssignedNodes()).hasSize(3).doesNotContain(primary);
+    }
+
+    @Test
+    void staleCopyIsPromotedOnlyByAnOperatorAndStartsANewHistory() {
+        String stale = replicas.getFirst();
+        for (String replica : replicas) {
+            cluster.setNodeState(NodeState.ABSENT, List.of(replica));
+            cluster.settleShards();
+        }
+        assertThat(replicas)
+                .extracting(name -> getShard().findAssignedCopy(name).mayHaveMissedWrites())
+                .containsExactly(true, false);
+        Command promotion = new Command.PromoteStaleCopy(getShard().shardId(), 1, stale);
+        assertThatThrownBy(() -> cluster.applyCommand(promotion)).hasMessageContaining("running node");
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.restartNode(stale, "disk", 0);
+        cluster.advanceTime(DELAYED_TIMEOUT_MILLIS);
+        cluster.settleShards();
+        assertThat(cluster.getMetadata().hasStartedPrimary(getShard())).isFalse();
+        cluster.applyCommand(promotion);
+        cluster.applyCommand(promotion);
+        assertThat(getShard().historyId()).isEqualTo(2);
+        assertThat(getShard().inSyncCopies()).extracting(InSyncCopy::nodeName).containsExactly(stale);
+    }
+
+    @Test
+    void replicaCountIsDynamic() {
+        for (int replicaCount : new int[] {4, 0}) {
+            cluster.executeTransaction(new MetadataChange.UpdateSettings(
+                    getShard().shardId().indexId(),
+                    Map.of("number_of_replicas", String.valueOf(replicaCount)),
+                    List.of()));
+            cluster.settleShards();
+            assertThat(getAssignedNodes()).hasSize(replicaCount + 1).contains(primary);
+        }
+    }
+
+    @Test
+    void transactionIsAtomicAndAppliedOnce() {
+        var delete = new MetadataChange.DeleteIndex(getShard().shardId().indexId());
+        assertThatThrownBy(() -> cluster.executeTransaction(delete, new MetadataChange.PutEntry("alias", "a", "{}", 7)))
+                .hasMessageContaining("expectedVersion=7");
+        assertThat(getAssignedNodes()).isEqualTo(holders);
+        Command recreate =
+                new Command.Transaction(-1, List.of(delete, new MetadataChange.CreateIndex("logs", Map.of(), "{}")));
+        cluster.applyCommand(recreate);
+        cluster.applyCommand(recreate);
+        assertThat(cluster.getMetadata().getIndex("logs").indexId()).isEqualTo(delete.indexId() + 1);
+    }
+
+    @Test
+    void invalidIndexSettingsAreNamed() {
+        Map.of(
+                        "number_of_shard",
+                        "1",
+                        "number_of_shards",
+                        "0",
+                        "min_in_sync_copies",
+                        "4",
+                        "default_pipeline",
+                        "geoip",
+                        "refresh_interval",
+                        "soon")
+                .forEach((key, value) -> assertThatThrownBy(() -> cluster.executeTransaction(
+                                new MetadataChange.CreateIndex("other", Map.of(key, value), "{}")))
+                        .hasMessageContaining("index." + key));
+    }
+
+    private ShardMetadata getShard() {
+        return cluster.getMetadata().getShards().iterator().next();
+    }
+
+    private List<String> getAssignedNodes() {
+        return getShard().assignedCopies().stream().map(AssignedCopy::nodeName).toList();
+    }
+
+    private void reportCopy(String nodeName, boolean usable, long maxSeqNo) {
+        cluster.applyCommand(cluster.createReport(getShard(), nodeName, usable, maxSeqNo));
+    }
+
+    private void requestInSyncSet(long term, long inSyncVersion, List<InSyncCopy> members) {
+        cluster.applyCommand(new Command.ChangeInSyncSet(
+                new InSyncRequest(getShard().shardId(), term, inSyncVersion, members, null)));
+    }
+}

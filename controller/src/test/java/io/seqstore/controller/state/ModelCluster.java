@@ -1,0 +1,197 @@
+package io.seqstore.controller.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.Rebalancer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A state machine with idealized nodes, which answer every metadata change at once and as the protocol requires. */
+final class ModelCluster {
+    private final Set<Command> sentReports = new HashSet<>();
+    private final ControllerStateMachine stateMachine = new ControllerStateMachine();
+    private BiConsumer<Long, List<? extends Command>> entryListener = (timeMillis, commands) -> {};
+    private long nowMillis = 1_000_000;
+    private long lastUniqueId;
+    private int entryCount;
+    private long deltaBytes;
+    private long applyNanos;
+
+    /** Registers nodes {@code n0}, {@code n1}, ... in racks by round robin. */
+    ModelCluster(int nodeCount, int rackCount) {
+        applyCommands(IntStream.range(0, nodeCount)
+                .mapToObj(number -> createRegistration("n" + number, "rack-" + number % rackCount, "disk", 0))
+                .toList());
+    }
+
+    ControllerStateMachine getStateMachine() {
+        return stateMachine;
+    }
+
+    void setEntryListener(BiConsumer<Long, List<? extends Command>> listener) {
+        entryListener = listener;
+    }
+
+    ClusterMetadata getMetadata() {
+        return stateMachine.getMetadata();
+    }
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    long getDeltaBytes() {
+        return deltaBytes;
+    }
+
+    /** Prints the cost of the entries since the last call, and resets the counters. */
+    void reportCost(String phase) {
+        System.out.printf(
+                "%s: entries=%d deltaBytes=%d applyMillis=%d%n", phase, entryCount, deltaBytes, applyNanos / 1_000_000);
+        entryCount = 0;
+        deltaBytes = 0;
+        applyNanos = 0;
+    }
+
+    List<CommandResult> applyCommands(List<? extends Command> commands) {
+        long startNanos = System.nanoTime();
+        ControllerStateMachine.Outcome outcome = stateMachine.applyCommands(nowMillis, commands);
+        applyNanos += System.nanoTime() - startNanos;
+        entryCount++;
+        if (outcome.delta() != null) {
+            WireWriter writer = new WireWriter();
+            outcome.delta().writeTo(writer);
+            deltaBytes += writer.getLength();
+        }
+        entryListener.accept(nowMillis, commands);
+        return outcome.results();
+    }
+
+    long applyCommand(Command command) {
+        CommandResult result = applyCommands(List.of(command)).getFirst();
+        if (result.failure() != null) {
+            throw result.failure();
+        }
+        return result.value();
+    }
+
+    /** Like the leader, it appends an entry only if the state machine has a deadline that is due. */
+    void advanceTime(long millis) {
+        nowMillis += millis;
+        if (stateMachine.computeNextDeadlineMillis() <= nowMillis || millis < 0) {
+            applyCommand(new Command.Tick());
+        }
+    }
+
+    void executeTransaction(MetadataChange... changes) {
+        applyCommand(new Command.Transaction(++lastUniqueId, List.of(changes)));
+    }
+
+    void createIndex(String name, int shardCount) {
+        executeTransaction(
+                new MetadataChange.CreateIndex(name, Map.of("number_of_shards", String.valueOf(shardCount)), "{}"));
+    }
+
+    Command.RegisterNode createRegistration(String name, String rack, String diskId, long logPosition) {
+        NodeMetadata node = getMetadata().findNode(name);
+        var descriptor =
+                new NodeDescriptor(name, rack, name, new Endpoint(name, 9300), new Endpoint(name, 9200), false, true);
+        return new Command.RegisterNode(
+                descriptor, node == null ? 0 : node.incarnation(), ++lastUniqueId, diskId, logPosition);
+    }
+
+    void restartNode(String name, String diskId, long logPosition) {
+        applyCommand(createRegistration(name, getMetadata().getNode(name).rack(), diskId, logPosition));
+    }
+
+    void setNodeState(NodeState state, List<String> names) {
+        applyCommands(names.stream()
+                .map(name -> new Command.SetNodeState(
+                        name, getMetadata().getNode(name).incarnation(), state))
+                .toList());
+    }
+
+    Command createReport(ShardMetadata shard, String nodeName, boolean usable, long maxSeqNo) {
+        return new Command.ReportCopy(new CopyReport(
+                shard.shardId(),
+                nodeName,
+                getMetadata().getNode(nodeName).incarnation(),
+                shard.inSyncVersion(),
+                usable,
+                shard.primaryTerm(),
+                maxSeqNo,
+                -1));
+    }
+
+    /** Lets the nodes respond until none has anything left to request. */
+    void settleShards() {
+        for (int round = 0; applyNodeResponses(shard -> true); round++) {
+            assertThat(round).isLessThan(20);
+        }
+    }
+
+    boolean applyNodeResponses(Predicate<ShardMetadata> shardFilter) {
+        List<Command> commands = getMetadata().getShards().stream()
+                .filter(shardFilter)
+                .flatMap(this::computeResponses)
+                .toList();
+        return !commands.isEmpty() && !applyCommands(commands).isEmpty();
+    }
+
+    /** Runs the rebalancer until it plans nothing, and returns all its commands. */
+    List<Command> rebalanceShards(Map<ShardId, Double> writeRates) {
+        List<Command> allCommands = new ArrayList<>();
+        for (int round = 0; ; round++) {
+            List<Command> commands = Rebalancer.planMoves(getMetadata(), writeRates, node -> true);
+            if (commands.isEmpty()) {
+                return allCommands;
+            }
+            assertThat(round).isLessThan(200);
+            assertThat(applyCommands(commands)).allMatch(result -> result.failure() == null);
+            allCommands.addAll(commands);
+            settleShards();
+        }
+    }
+
+    private Stream<Command> computeResponses(ShardMetadata shard) {
+        ClusterMetadata metadata = getMetadata();
+        Stream<AssignedCopy> copies = shard.assignedCopies().stream()
+                .filter(copy -> metadata.getNode(copy.nodeName()).isLive() && !copy.failed());
+        if (shard.primaryNode() == null) {
+            return copies.map(copy -> createReport(shard, copy.nodeName(), true, -1))
+                    .filter(sentReports::add);
+        }
+        List<InSyncCopy> members = copies.filter(copy -> !copy.retiring())
+                .map(copy -> new InSyncCopy(
+                        copy.copyId(),
+                        copy.nodeName(),
+                        metadata.getNode(copy.nodeName()).incarnation()))
+                .toList();
+        boolean unchanged = shard.handoffNode() == null
+                && (members.equals(shard.inSyncCopies()) || !members.contains(shard.findPrimary()));
+        return unchanged || !metadata.hasStartedPrimary(shard)
+                ? Stream.empty()
+                : Stream.of(new Command.ChangeInSyncSet(new InSyncRequest(
+                        shard.shardId(), shard.primaryTerm(), shard.inSyncVersion(), members, shard.handoffNode())));
+    }
+}

@@ -1,0 +1,99 @@
+package io.seqstore.controller.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.Rebalancer;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+class RandomizedControllerTest {
+    private static final int NODE_COUNT = 7;
+
+    private final ModelCluster cluster = new ModelCluster(NODE_COUNT, 3);
+    private byte[] snapshot = encodeSnapshot(cluster.getStateMachine());
+
+    @RepeatedTest(40)
+    void replicasAgreeAcrossSnapshotsAndTheClusterConverges(RepetitionInfo repetition) {
+        Random random = new Random(repetition.getCurrentRepetition());
+        cluster.setEntryListener(this::verifyEntry);
+        cluster.createIndex("logs", 6);
+        for (int step = 0; step < 300; step++) {
+            applyRandomEvent(random);
+        }
+        for (NodeMetadata node : cluster.getMetadata().getNodes()) {
+            cluster.applyCommand(new Command.SetDraining(node.name(), false));
+            cluster.restartNode(node.name(), "disk", 0);
+        }
+        cluster.settleShards();
+        assertThat(ClusterHealth.ofCluster(cluster.getMetadata()))
+                .isEqualTo(new ClusterHealth(ClusterHealth.Status.GREEN, 6, 18, 0, 0, 0, 0));
+    }
+
+    private void applyRandomEvent(Random random) {
+        String node = "n" + random.nextInt(NODE_COUNT);
+        String otherNode = "n" + random.nextInt(NODE_COUNT);
+        ShardMetadata shard = cluster.getMetadata().getShard(new ShardId(1, random.nextInt(6)));
+        switch (random.nextInt(12)) {
+            case 0, 1 -> cluster.setNodeState(NodeState.values()[random.nextInt(3)], List.of(node, otherNode));
+            case 2, 3 -> cluster.restartNode(node, "disk", 0);
+            case 4 -> cluster.advanceTime(random.nextBoolean() ? random.nextInt(-1_000, 4_000) : 400_000);
+            case 5 ->
+                cluster.applyCommands(List.of(
+                        new Command.MoveCopy(shard.shardId(), node, otherNode),
+                        new Command.MovePrimary(shard.shardId(), node)));
+            case 6 -> cluster.applyCommand(cluster.createReport(shard, node, false, -1));
+            case 7 -> cluster.applyCommand(new Command.SetDraining(node, random.nextInt(4) == 0));
+            case 8 -> cluster.applyCommands(Rebalancer.planMoves(cluster.getMetadata(), Map.of(), ignored -> true));
+            default -> cluster.applyNodeResponses(ignored -> random.nextBoolean());
+        }
+    }
+
+    /** Replays the encoded entry on a replica restored from the previous snapshot, and checks the invariants. */
+    private void verifyEntry(long timeMillis, List<? extends Command> commands) {
+        ControllerStateMachine replica = ControllerStateMachine.readSnapshot(new WireReader(snapshot));
+        ClusterMetadata before = replica.getMetadata();
+        MetadataDelta delta = replica.applyCommands(
+                        timeMillis,
+                        new WireWriter()
+                                .writeCollection(commands, Command::writeTo)
+                                .toReader()
+                                .readList(Command::readFrom))
+                .delta();
+        snapshot = encodeSnapshot(cluster.getStateMachine());
+        assertThat(encodeSnapshot(replica)).isEqualTo(snapshot);
+        ClusterMetadata after = delta == null ? before : before.applyDelta(delta);
+        assertThat(after.computeDeltaFrom(ClusterMetadata.EMPTY))
+                .isEqualTo(cluster.getMetadata().computeDeltaFrom(ClusterMetadata.EMPTY));
+        for (ShardMetadata previous : before.getShards()) {
+            ShardMetadata shard = after.getShard(previous.shardId());
+            assertThat(shard.inSyncCopies()).allMatch(copy -> shard.findAssignedCopy(copy.nodeName()) != null);
+            if (commands.stream().noneMatch(Command.ChangeInSyncSet.class::isInstance)) {
+                assertThat(previous.inSyncCopies()).allMatch(copy -> shard.findInSyncCopy(copy.nodeName()) != null);
+            }
+            if (previous.primaryTerm() > 0
+                    && shard.primaryNode() != null
+                    && !shard.findPrimary().equals(previous.findPrimary())) {
+                assertThat(shard.primaryTerm()).isGreaterThan(previous.primaryTerm());
+                assertThat(shard.inSyncVersion()).isGreaterThan(previous.inSyncVersion());
+            }
+        }
+    }
+
+    private static byte[] encodeSnapshot(ControllerStateMachine stateMachine) {
+        WireWriter writer = new WireWriter();
+        stateMachine.writeSnapshot(writer);
+        return writer.toByteArray();
+    }
+}

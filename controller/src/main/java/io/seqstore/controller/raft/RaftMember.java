@@ -107,6 +107,10 @@ final class RaftMember implements AutoCloseable {
         return failover;
     }
 
+    long getLogStartIndex() {
+        return division.getRaftLog().getStartIndex();
+    }
+
     long getFlushIndex() {
         return division.getRaftLog().getFlushIndex();
     }
@@ -204,8 +208,14 @@ final class RaftMember implements AutoCloseable {
         termToEnd.set(presentTerm);
     }
 
-    void startRequestedTerm() throws IOException {
-        if (termToEnd.getAndSet(-1) == getInfo().getCurrentTerm() && getInfo().isLeader()) {
+    /** Ratis never restarts a failed log appender. A new term replaces all appenders and their follower state. */
+    void startNewTermIfNeeded() throws IOException {
+        boolean requested =
+                termToEnd.get() == getInfo().getCurrentTerm() && getInfo().isLeader();
+        if (requested
+                || (getInfo().isLeaderReady()
+                        && getOtherVoters().stream().anyMatch(rpc::hasAppenderStopped)
+                        && getInfo().isLeaderReady())) {
             transferLeadership(null).join();
             startElection(peerId);
         }

@@ -147,7 +147,7 @@ public final class RaftNode implements AutoCloseable {
                 tickCount = 1;
             } else if (current != null) {
                 updateGate(current);
-                current.startRequestedTerm();
+                current.startNewTermIfNeeded();
                 current.getFailover().checkFlushProgress();
             }
         } catch (IOException | RuntimeException e) {

@@ -1,6 +1,7 @@
 package io.seqstore.controller.raft;
 
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.transport.Lane;
@@ -27,6 +28,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -37,6 +39,7 @@ final class TransportRpc implements RaftServerRpc {
 
     private final Transport transport;
     private final RaftMember member;
+    private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
     private final Map<ByteString, TermIndex> acknowledgedEntries = new ConcurrentHashMap<>();
 
     TransportRpc(Transport transport, RaftMember member) {
@@ -92,7 +95,24 @@ final class TransportRpc implements RaftServerRpc {
             member.requestNewTerm(request.getLeaderTerm());
             throw new IOException("controller [" + follower.toStringUtf8() + "] lost acknowledged log entries");
         }
+        long logStartIndex = member.getLogStartIndex();
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && logStartIndex > 0
+                && reply.getNextIndex() == logStartIndex) {
+            // Ratis cannot send the first retained entry without its purged predecessor. This makes it send a snapshot.
+            return reply.toBuilder().setNextIndex(logStartIndex - 1).build();
+        }
         return reply;
+    }
+
+    LogAppender trackAppender(LogAppender appender) {
+        appenders.put(appender.getFollowerId().toString(), appender);
+        return appender;
+    }
+
+    boolean hasAppenderStopped(ControllerAddress follower) {
+        LogAppender appender = appenders.get(follower.name());
+        return appender != null && !appender.isRunning();
     }
 
     @Override

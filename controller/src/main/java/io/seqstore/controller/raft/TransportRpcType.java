@@ -5,6 +5,9 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 
 /** The Ratis plug-in class that supplies a {@link TransportRpc}. Ratis instantiates it by name. */
 public final class TransportRpcType implements RpcType {
@@ -17,10 +20,16 @@ public final class TransportRpcType implements RpcType {
 
     @Override
     public ServerFactory newFactory(Parameters parameters) {
+        TransportRpc rpc = parameters.get(PARAMETER_KEY, TransportRpc.class);
         return new ServerFactory() {
             @Override
             public RaftServerRpc newRaftServerRpc(RaftServer server) {
-                return parameters.get(PARAMETER_KEY, TransportRpc.class);
+                return rpc;
+            }
+
+            @Override
+            public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+                return rpc.trackAppender(ServerFactory.super.newLogAppender(division, leader, follower));
             }
 
             @Override

@@ -37,7 +37,9 @@ final class CopyPlanner {
     }
 
     ShardMetadata assignCopy(ShardMetadata shard, String nodeName, long replacedCopyId) {
-        return shard.withAssignedCopy(AssignedCopy.of(++lastCopyId, nodeName).withReplacedCopyId(replacedCopyId));
+        return shard.withAssignedCopy(AssignedCopy.of(++lastCopyId, nodeName)
+                .withReplacedCopyId(replacedCopyId)
+                .withSyncState(0, shard.primaryTerm() > 0));
     }
 
     /** Increments {@code inSyncVersion}, so that a pending admission of the copy fails. */
@@ -138,14 +140,14 @@ final class CopyPlanner {
                 .count();
     }
 
-    private static ShardMetadata updateSyncStates(ShardMetadata shard, IndexSettings settings, long nowMillis) {
+    private ShardMetadata updateSyncStates(ShardMetadata shard, IndexSettings settings, long nowMillis) {
         boolean writable = shard.inSyncCopies().size() >= settings.getMinInSyncCopies();
         List<AssignedCopy> copies = new ArrayList<>();
         for (AssignedCopy copy : shard.assignedCopies()) {
             long sinceMillis = copy.outOfSyncSinceMillis() == 0 ? Math.max(1, nowMillis) : copy.outOfSyncSinceMillis();
             copies.add(
                     shard.findInSyncCopy(copy.nodeName()) != null
-                            ? copy.withSyncState(0, false)
+                            ? copy.withSyncState(0, !editor.getMetadata().isCopyPromotable(shard, copy))
                             : copy.withFailed(false)
                                     .withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites()));
         }

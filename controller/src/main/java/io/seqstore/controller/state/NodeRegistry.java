@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -77,16 +78,17 @@ final class NodeRegistry {
                 nowMillis,
                 node != null && node.draining(),
                 DiskState.NORMAL));
-        clearCopyFailures(name);
+        resetCopies(name, oldestTrustedIncarnation == incarnation);
         return incarnation;
     }
 
     /** After a restart, the copy's next report decides whether it is usable. */
-    private void clearCopyFailures(String nodeName) {
+    private void resetCopies(String nodeName, boolean diskReplaced) {
         for (ShardId shardId : List.copyOf(editor.getPlacement().getShardIds(nodeName))) {
             ShardMetadata shard = editor.getMetadata().getShard(shardId);
+            AssignedCopy copy = requireNonNull(shard.findAssignedCopy(nodeName)).withFailed(false);
             editor.putShard(shard.withAssignedCopy(
-                    requireNonNull(shard.findAssignedCopy(nodeName)).withFailed(false)));
+                    copy.withSyncState(copy.outOfSyncSinceMillis(), diskReplaced || copy.mayHaveMissedWrites())));
         }
     }
 

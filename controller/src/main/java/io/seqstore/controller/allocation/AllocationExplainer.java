@@ -1,0 +1,93 @@
+package io.seqstore.controller.allocation;
+
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+
+/** Tells an operator why a shard is in its present state, and what stopping some nodes would do. */
+public final class AllocationExplainer {
+    private AllocationExplainer() {}
+
+    public static String explainShard(ClusterMetadata metadata, ShardMetadata shard) {
+        ClusterHealth health = ClusterHealth.ofShard(metadata, shard);
+        if (shard.primaryTerm() == 0) {
+            return health.initializingShards() == 0
+                    ? "no node can hold the new shard"
+                    : "the assigned nodes are creating the new shard";
+        } else if (!metadata.hasStartedPrimary(shard)) {
+            List<String> candidates = shard.assignedCopies().stream()
+                    .filter(copy -> metadata.isCopyPromotable(shard, copy))
+                    .map(AssignedCopy::nodeName)
+                    .toList();
+            return (candidates.isEmpty()
+                            ? "no in-sync copy is usable"
+                            : "the shard waits for an in-sync copy on one of the nodes " + candidates)
+                    + ". If none can be recovered, stop the old primary and use the reroute command allocate_stale_primary";
+        } else if (health.status() == ClusterHealth.Status.GREEN) {
+            return health.relocatingShards() > 0
+                    ? "all copies are in sync, and one is relocating"
+                    : "all copies are in sync";
+        } else if (health.unassignedShards() == 0) {
+            return "the missing copies are catching up";
+        } else if (metadata.getNodes().stream().allMatch(node -> NodeSelector.findObstacle(node, shard) != null)) {
+            return "no other node can hold a copy: start an absent node, add a data node, or lower index.number_of_replicas";
+        }
+        return "the missing copies wait for their nodes until index.unassigned.node_left.delayed_timeout has passed";
+    }
+
+    public static String explainCopy(ClusterMetadata metadata, ShardMetadata shard, AssignedCopy copy) {
+        NodeMetadata node = metadata.getNode(copy.nodeName());
+        if (metadata.isCopyStarted(shard, copy.nodeName())) {
+            return copy.retiring() ? "in sync, and being retired" : "in sync";
+        }
+        String nodeState = node.isReachable()
+                ? ""
+                : "; the node has been absent since " + Instant.ofEpochMilli(node.stateSinceMillis());
+        if (copy.failed()) {
+            return "the copy is missing, corrupt or on a failed disk" + nodeState;
+        } else if (metadata.isCopyPromotable(shard, copy)) {
+            return "holds every acknowledged write, and waits to be admitted again or promoted" + nodeState;
+        } else if (shard.findInSyncCopy(copy.nodeName()) != null) {
+            return "the node returned with an empty or old disk" + nodeState;
+        }
+        return "out of sync since " + Instant.ofEpochMilli(copy.outOfSyncSinceMillis())
+                + (copy.mayHaveMissedWrites()
+                        ? "; it may lack acknowledged writes"
+                        : "; no write has been acknowledged since")
+                + nodeState;
+    }
+
+    /** Returns whether promoting {@code copy} could lose an acknowledged write. */
+    public static boolean mayLackAcknowledgedWrites(ClusterMetadata metadata, ShardMetadata shard, AssignedCopy copy) {
+        return shard.findInSyncCopy(copy.nodeName()) == null
+                ? copy.mayHaveMissedWrites()
+                : !metadata.isCopyPromotable(shard, copy);
+    }
+
+    /** Returns the shards that have a started copy on one of {@code nodeNames} and would refuse writes without them. */
+    public static List<ShardMetadata> findShardsBlockingStop(ClusterMetadata metadata, Set<String> nodeNames) {
+        return metadata.getShards().stream()
+                .filter(shard -> {
+                    List<String> started = shard.inSyncCopies().stream()
+                            .map(InSyncCopy::nodeName)
+                            .filter(name -> metadata.isCopyStarted(shard, name))
+                            .toList();
+                    long remainingCount = started.stream()
+                            .filter(name -> !nodeNames.contains(name)
+                                    && metadata.getNode(name).isLive())
+                            .count();
+                    return started.stream().anyMatch(nodeNames::contains)
+                            && remainingCount
+                                    < metadata.getIndex(shard.shardId().indexId())
+                                            .settings()
+                                            .getMinInSyncCopies();
+                })
+                .toList();
+    }
+}

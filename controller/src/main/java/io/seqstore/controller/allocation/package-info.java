@@ -1,0 +1,2 @@
+/** Copy placement, rebalancing and allocation explanations, as deterministic functions of the metadata. */
+package io.seqstore.controller.allocation;

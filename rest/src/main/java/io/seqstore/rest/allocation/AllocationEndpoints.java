@@ -1,0 +1,183 @@
+package io.seqstore.rest.allocation;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.controller.ControllerClient;
+import io.seqstore.controller.allocation.AllocationExplainer;
+import io.seqstore.controller.allocation.NodeSelector;
+import io.seqstore.controller.protocol.ControllerMembership;
+import io.seqstore.controller.state.Command;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The routes of this package. Reads fetch the newest committed metadata, because operators act on their answers. */
+public final class AllocationEndpoints {
+    private static final int MAX_LISTED_SHARDS = 100;
+
+    private final ControllerClient controller;
+
+    private AllocationEndpoints(ControllerClient controller) {
+        this.controller = controller;
+    }
+
+    public static void register(Router router, ControllerClient controller) {
+        var endpoints = new AllocationEndpoints(controller);
+        router.addRoute(Privilege.CLUSTER_MONITOR, "GET,POST", "/_cluster/allocation/explain")
+                .acceptParameters("include_yes_decisions")
+                .handleAsync(request -> {
+                    var body = new CommandObject(
+                            "the request body", request.parseJsonBody(), Set.of("index", "shard", "primary"));
+                    return endpoints.renderLatest(metadata -> ExplanationRenderer.renderExplanation(metadata, body));
+                });
+        router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_cluster/reroute").handleAsync(endpoints::rerouteShard);
+        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/safe_to_stop")
+                .acceptParameters("nodes", "rack")
+                .handleAsync(request -> controller
+                        .changeVoters(null, null)
+                        .thenCompose(membership -> endpoints.renderLatest(
+                                metadata -> renderStopSafety(metadata, membership.voters(), request))));
+        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/drain/{node}")
+                .handleAsync(request -> endpoints.renderLatest(metadata -> renderDrainStatus(metadata, request)));
+        router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,DELETE", "/_cluster/drain/{node}")
+                .handleAsync(request -> controller
+                        .executeCommand(new Command.SetDraining(
+                                getNodeName(request), request.getMethod().equals("PUT")))
+                        .thenApply(metadata -> RestResponse.ofJson(renderDrainStatus(metadata, request))));
+        router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", "/_cluster/nodes/{node}")
+                .handleAsync(endpoints::removeNode);
+        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/controllers")
+                .handleAsync(request -> controller.changeVoters(null, null).thenApply(endpoints::renderMembership));
+        router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,DELETE", "/_cluster/controllers/{node}")
+                .handleAsync(endpoints::changeVoters);
+    }
+
+    private CompletableFuture<RestResponse> renderLatest(Function<ClusterMetadata, ObjectNode> renderer) {
+        return controller
+                .fetchLatestMetadata()
+                .thenApplyAsync(metadata -> RestResponse.ofJson(renderer.apply(metadata)));
+    }
+
+    private CompletableFuture<RestResponse> rerouteShard(RestRequest request) {
+        ObjectNode body = request.parseJsonBody();
+        return controller
+                .fetchLatestMetadata()
+                .thenCompose(metadata -> controller.executeCommand(RerouteParser.parseCommand(metadata, body)))
+                .thenApply(metadata -> RestResponse.ofAcknowledged());
+    }
+
+    private CompletableFuture<RestResponse> removeNode(RestRequest request) {
+        String nodeName = controller.getMetadata().getNode(getNodeName(request)).name();
+        return controller
+                .changeVoters(null, null)
+                .thenCompose(membership -> {
+                    if (membership.voters().stream()
+                            .anyMatch(voter -> voter.name().equals(nodeName))) {
+                        throw StoreException.ofIllegalArgument("node [" + nodeName
+                                + "] is a voting controller: first call DELETE /_cluster/controllers/" + nodeName);
+                    }
+                    return controller.executeCommand(new Command.RemoveNode(nodeName));
+                })
+                .thenApply(metadata -> RestResponse.ofAcknowledged());
+    }
+
+    private CompletableFuture<RestResponse> changeVoters(RestRequest request) {
+        return controller
+                .fetchLatestMetadata()
+                .thenCompose(metadata -> {
+                    NodeMetadata node = metadata.getNode(getNodeName(request));
+                    if (request.getMethod().equals("DELETE")) {
+                        return controller.changeVoters(null, node.name());
+                    } else if (!node.isLive() || !node.descriptor().hasControllerRole()) {
+                        throw StoreException.ofIllegalArgument(
+                                "node [" + node.name() + "] is not a live node with the controller role");
+                    }
+                    return controller.changeVoters(new ControllerAddress(node.name(), node.transportEndpoint()), null);
+                })
+                .thenApply(this::renderMembership);
+    }
+
+    private RestResponse renderMembership(ControllerMembership membership) {
+        ObjectNode body = Json.MAPPER.createObjectNode().put("leader", membership.leaderName());
+        ArrayNode voters = body.putArray("controllers");
+        for (ControllerAddress voter : membership.voters()) {
+            NodeMetadata node = controller.getMetadata().findNode(voter.name());
+            voters.addObject()
+                    .put("name", voter.name())
+                    .put("transport_address", voter.endpoint().toString())
+                    .put("live", node != null && node.isLive());
+        }
+        return RestResponse.ofJson(body);
+    }
+
+    private static ObjectNode renderDrainStatus(ClusterMetadata metadata, RestRequest request) {
+        NodeMetadata node = metadata.getNode(getNodeName(request));
+        List<ShardMetadata> shards = metadata.getShards().stream()
+                .filter(shard -> shard.findAssignedCopy(node.name()) != null)
+                .toList();
+        long blockedCount = shards.stream()
+                .filter(shard -> ClusterHealth.ofShard(metadata, shard).relocatingShards() == 0
+                        && metadata.getNodes().stream()
+                                .allMatch(target -> NodeSelector.findObstacle(target, shard) != null))
+                .count();
+        return Json.MAPPER
+                .createObjectNode()
+                .put("node", node.name())
+                .put("draining", node.draining())
+                .put("remaining_copies", shards.size())
+                .put("copies_without_target", blockedCount);
+    }
+
+    private static ObjectNode renderStopSafety(
+            ClusterMetadata metadata, List<ControllerAddress> voters, RestRequest request) {
+        Set<String> nodeNames = new TreeSet<>();
+        String rack = request.getParameter("rack");
+        metadata.getNodes().stream()
+                .filter(node -> node.rack().equals(rack))
+                .forEach(node -> nodeNames.add(node.name()));
+        if (rack != null && nodeNames.isEmpty()) {
+            throw new StoreException(404, "resource_not_found_exception", "no such rack [" + rack + "]");
+        }
+        request.getListParameter("nodes")
+                .forEach(name -> nodeNames.add(metadata.getNode(name).name()));
+        if (nodeNames.isEmpty()) {
+            throw StoreException.ofIllegalArgument("one of the parameters [nodes] and [rack] is required");
+        }
+        List<ShardMetadata> blockingShards = AllocationExplainer.findShardsBlockingStop(metadata, nodeNames);
+        long remainingVoterCount = voters.stream()
+                .map(voter -> metadata.findNode(voter.name()))
+                .filter(node -> node != null && node.isLive() && !nodeNames.contains(node.name()))
+                .count();
+        boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
+        ObjectNode body = Json.MAPPER.createObjectNode().put("safe", keepsQuorum && blockingShards.isEmpty());
+        nodeNames.forEach(body.putArray("nodes")::add);
+        ArrayNode reasons = body.put("keeps_controller_quorum", keepsQuorum)
+                .put("blocking_shard_count", blockingShards.size())
+                .putArray("reasons");
+        if (!keepsQuorum) {
+            reasons.add("only " + remainingVoterCount + " of " + voters.size() + " controllers would remain");
+        }
+        blockingShards.stream()
+                .limit(MAX_LISTED_SHARDS)
+                .forEach(shard -> reasons.add(
+                        metadata.describeShard(shard.shardId()) + " would have fewer than index.min_in_sync_copies"));
+        return body;
+    }
+
+    private static String getNodeName(RestRequest request) {
+        return request.getRequiredParameter("node");
+    }
+}

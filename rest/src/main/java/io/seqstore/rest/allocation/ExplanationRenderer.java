@@ -1,0 +1,74 @@
+package io.seqstore.rest.allocation;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.AllocationExplainer;
+import io.seqstore.controller.allocation.NodeSelector;
+import java.util.Comparator;
+import java.util.Locale;
+
+/** Renders the response of {@code _cluster/allocation/explain}, which describes all copies of one shard. */
+final class ExplanationRenderer {
+    private ExplanationRenderer() {}
+
+    static ObjectNode renderExplanation(ClusterMetadata metadata, CommandObject request) {
+        ShardMetadata shard = request.json().isEmpty() ? findLeastHealthyShard(metadata) : request.getShard(metadata);
+        ClusterHealth health = ClusterHealth.ofShard(metadata, shard);
+        boolean hasPrimary = metadata.hasStartedPrimary(shard);
+        boolean describesPrimary = request.json().path("primary").asBoolean(!hasPrimary);
+        String state = "unassigned";
+        if (hasPrimary && (describesPrimary || health.status() == ClusterHealth.Status.GREEN)) {
+            state = "started";
+        } else if (health.unassignedShards() == 0 && (hasPrimary || shard.primaryTerm() == 0)) {
+            state = "initializing";
+        }
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("index", metadata.getIndex(shard.shardId().indexId()).name())
+                .put("shard", shard.shardId().shardNumber())
+                .put("primary", describesPrimary)
+                .put("current_state", state)
+                .put("status", health.status().name().toLowerCase(Locale.ROOT))
+                .put("explanation", AllocationExplainer.explainShard(metadata, shard))
+                .put("primary_term", shard.primaryTerm())
+                .put("history_id", shard.historyId());
+        ArrayNode copies = body.putArray("copies");
+        for (AssignedCopy copy : shard.assignedCopies()) {
+            copies.addObject()
+                    .put("node", copy.nodeName())
+                    .put("primary", copy.nodeName().equals(shard.primaryNode()))
+                    .put("in_sync", metadata.isCopyPromotable(shard, copy))
+                    .put(
+                            "may_lack_acknowledged_writes",
+                            AllocationExplainer.mayLackAcknowledgedWrites(metadata, shard, copy))
+                    .put("explanation", AllocationExplainer.explainCopy(metadata, shard, copy));
+        }
+        ArrayNode decisions = body.putArray("node_allocation_decisions");
+        for (NodeMetadata node : metadata.getNodes()) {
+            String obstacle = NodeSelector.findObstacle(node, shard);
+            decisions
+                    .addObject()
+                    .put("node_name", node.name())
+                    .put("rack", node.rack())
+                    .put("node_decision", obstacle == null ? "yes" : "no")
+                    .put("explanation", obstacle);
+        }
+        return body;
+    }
+
+    private static ShardMetadata findLeastHealthyShard(ClusterMetadata metadata) {
+        return metadata.getShards().stream()
+                .filter(shard -> ClusterHealth.ofShard(metadata, shard).status() != ClusterHealth.Status.GREEN)
+                .max(Comparator.comparing(
+                        shard -> ClusterHealth.ofShard(metadata, shard).status()))
+                .orElseThrow(() -> StoreException.ofIllegalArgument(
+                        "every copy is in sync: name a shard with the fields [index] and [shard]"));
+    }
+}

@@ -1,0 +1,2 @@
+/** Operator endpoints for shard allocation, node maintenance and controller membership. */
+package io.seqstore.rest.allocation;

@@ -30,10 +30,10 @@ import io.seqstore.rest.indices.IndexEndpoints;
 import io.seqstore.rest.indices.ReplicationEndpoints;
 import io.seqstore.rest.indices.TemplateEndpoints;
 import io.seqstore.rest.monitoring.MonitoringHandlers;
+import io.seqstore.rest.search.SearchEndpoints;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -107,12 +107,13 @@ public final class Server implements AutoCloseable {
         new WriteEndpoints(
                         catalog,
                         node.getWriteService(),
-                        shards -> CompletableFuture.completedFuture(shards),
+                        node.getSearchService()::refreshShards,
                         workers,
                         services.limits().maxDocumentBytes())
                 .register(router);
         new GetEndpoints(metadataAccess, node.getGetService()).register(router);
-        new IndexEndpoints(catalog, indices -> Map.of()).register(router);
+        new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
+        SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
         new AliasEndpoints(catalog).register(router);
         new TemplateEndpoints(metadataAccess).register(router);
         new DataStreamEndpoints(catalog, rollover).register(router);

@@ -1,6 +1,7 @@
 package io.seqstore.node.search;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
@@ -150,8 +151,7 @@ public final class SearchService implements AutoCloseable {
     }
 
     /** Returns the explicit and dynamic fields of each index by its name, including those of every acknowledged write. Blocks. */
-    public Map<String, FieldCatalog> collectFieldCatalogs(Collection<IndexMetadata> indices)
-            throws InterruptedException {
+    public Map<String, FieldCatalog> collectFieldCatalogs(Collection<IndexMetadata> indices) {
         refreshShards(indices.stream()
                         .flatMap(index -> index.getShardIds().stream())
                         .toList())
@@ -168,6 +168,9 @@ public final class SearchService implements AutoCloseable {
                                 dynamicFields.getFields(index.indexId())));
             }
             return catalogs;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw StoreException.from(e);
         }
     }
 

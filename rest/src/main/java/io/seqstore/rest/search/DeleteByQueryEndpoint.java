@@ -1,0 +1,204 @@
+package io.seqstore.rest.search;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.VersionType;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.search.DistributedSearch;
+import io.seqstore.node.search.SearchRequest;
+import io.seqstore.node.search.SearchResult;
+import io.seqstore.node.search.SearchService;
+import io.seqstore.node.write.BulkResults;
+import io.seqstore.node.write.BulkWrite;
+import io.seqstore.node.write.WriteService;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+
+/** {@code _delete_by_query}: scrolls over the matches and deletes each on the condition that it has not changed since. */
+record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteService writeService) {
+    void register(Router router) {
+        router.addRoute(Privilege.WRITE, "POST", "/{index}/_delete_by_query")
+                .acceptParameters(SearchParameters.TARGET)
+                .acceptParameters(SearchParameters.QUERY)
+                .acceptParameters(
+                        "conflicts",
+                        "max_docs",
+                        "refresh",
+                        "scroll",
+                        "scroll_size",
+                        "timeout",
+                        "wait_for_completion",
+                        "slices",
+                        "request_cache")
+                .handleBlocking(this::deleteByQuery);
+    }
+
+    private RestResponse deleteByQuery(RestRequest request) throws IOException, InterruptedException {
+        ObjectNode requestBody = request.parseJsonBody();
+        SearchParameters.mergeQuery(request, requestBody);
+        Stream.of("conflicts", "max_docs", "wait_for_completion")
+                .filter(name -> request.getParameter(name) != null)
+                .forEach(name -> requestBody.put(name, request.getParameter(name)));
+        JsonFields fields = new JsonFields("delete_by_query", requestBody);
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("size", request.getIntParameter("scroll_size", 1000))
+                .put("sort", "_doc")
+                .put("_source", false)
+                .put("seq_no_primary_term", true)
+                .set("query", fields.requireNode("query"));
+        Deletion deletion = new Deletion(
+                fields.getInt("max_docs", -1, 1),
+                fields.getChoice("conflicts", "abort", "proceed").equals("abort"),
+                request.getDurationParameter("timeout", Duration.ofMinutes(1)));
+        fields.getChoice("wait_for_completion", "true");
+        fields.rejectUnreadKeys();
+        boolean refreshes = request.getBooleanParameter("refresh", false);
+        SearchRequest searchRequest = new SearchTargets(catalog, request)
+                .createRequest(body, request.getDurationParameter("scroll", Duration.ofMinutes(5)));
+        for (IndexMetadata index : searchRequest.indices()) {
+            // The counts in the response reveal what the documents contain.
+            IndexResolver.checkAuthorization(
+                    name -> request.getAuthorizer().isAllowed(Privilege.READ, name), index.name());
+        }
+        deletion.deleteMatches(searchRequest);
+        if (refreshes) {
+            service.refreshShards(deletion.changedShards).join();
+        }
+        return deletion.createResponse();
+    }
+
+    private final class Deletion {
+        private final long startNanos = System.nanoTime();
+        private final long maxDeletedCount;
+        private final boolean abortsOnConflict;
+        private final Duration writeTimeout;
+        private final Set<ShardId> changedShards = new HashSet<>();
+        private final ArrayNode failures = Json.MAPPER.createArrayNode();
+        private long totalCount;
+        private long deletedCount;
+        private long conflictCount;
+        private int batchCount;
+
+        Deletion(int maxDeletedCount, boolean abortsOnConflict, Duration writeTimeout) {
+            this.maxDeletedCount = maxDeletedCount < 0 ? Long.MAX_VALUE : maxDeletedCount;
+            this.abortsOnConflict = abortsOnConflict;
+            this.writeTimeout = writeTimeout;
+        }
+
+        void deleteMatches(SearchRequest request) throws IOException, InterruptedException {
+            Map<String, IndexMetadata> indices =
+                    request.indices().stream().collect(Collectors.toMap(IndexMetadata::name, index -> index));
+            try (DistributedSearch search = service.openSearch(request)) {
+                while (failures.isEmpty() && deletedCount < maxDeletedCount) {
+                    List<JsonNode> hits = readNextPage(search);
+                    if (hits.isEmpty()) {
+                        break;
+                    }
+                    deleteHits(hits, indices);
+                }
+            }
+        }
+
+        private List<JsonNode> readNextPage(DistributedSearch search) throws IOException, InterruptedException {
+            try (SearchTask task = service.createTask()) {
+                SearchResult page = search.executePage(task);
+                totalCount = Math.min(maxDeletedCount, page.getTotalHits());
+                List<JsonNode> hits = new ArrayList<>();
+                for (BytesRef hit : page.getRenderedHits().stream()
+                        .limit(maxDeletedCount - deletedCount)
+                        .toList()) {
+                    hits.add(Json.MAPPER.readTree(hit.bytes, hit.offset, hit.length));
+                }
+                return hits;
+            }
+        }
+
+        private void deleteHits(List<JsonNode> hits, Map<String, IndexMetadata> indices) {
+            BulkWrite bulk = new BulkWrite();
+            for (JsonNode hit : hits) {
+                WriteItem item = new WriteItem(
+                        WriteAction.DELETE,
+                        hit.path("_id").asText(),
+                        hit.path("_routing").textValue(),
+                        hit.path("_seq_no").asLong(),
+                        hit.path("_primary_term").asLong(),
+                        VersionType.INTERNAL,
+                        0);
+                bulk.addItem(requireNonNull(indices.get(hit.path("_index").asText())), item, new byte[0], 0, 0);
+            }
+            BulkResults results = writeService.executeBulk(bulk, writeTimeout).join();
+            changedShards.addAll(results.getShardIds());
+            batchCount++;
+            for (int index = 0; index < hits.size(); index++) {
+                if (results.getOutcome(index) == WriteOutcome.FAILED) {
+                    recordFailure(hits.get(index), results.getFailure(index));
+                } else {
+                    deletedCount++;
+                }
+            }
+        }
+
+        private void recordFailure(JsonNode hit, StoreException error) {
+            boolean isConflict = error.getStatus() == 409;
+            conflictCount += isConflict ? 1 : 0;
+            if (!isConflict || abortsOnConflict) {
+                failures.addObject()
+                        .put("index", hit.path("_index").asText())
+                        .put("id", hit.path("_id").asText())
+                        .put("status", error.getStatus())
+                        .putObject("cause")
+                        .put("type", error.getType())
+                        .put("reason", error.getReason());
+            }
+        }
+
+        RestResponse createResponse() {
+            ObjectNode response = Json.MAPPER
+                    .createObjectNode()
+                    .put("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+                    .put("timed_out", false)
+                    .put("total", totalCount)
+                    .put("deleted", deletedCount)
+                    .put("batches", batchCount)
+                    .put("version_conflicts", conflictCount)
+                    .put("noops", 0)
+                    .put("throttled_millis", 0)
+                    .put("requests_per_second", -1.0)
+                    .put("throttled_until_millis", 0);
+            response.putObject("retries").put("bulk", 0).put("search", 0);
+            return RestResponse.ofJson(
+                    failures.valueStream()
+                            .mapToInt(failure -> failure.path("status").asInt())
+                            .max()
+                            .orElse(200),
+                    response.set("failures", failures));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.seqstore.rest.search;
+
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.settings.Quantities;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.search.Scrolls;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.search.query.JsonFields;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@code _search/scroll}. Knowing a scroll's random id is the permission to use it. */
+record ScrollEndpoints(Scrolls scrolls) {
+    void register(Router router) {
+        router.addRoute(Privilege.READ, "GET,POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
+                .acceptParameters("scroll", "scroll_id", "rest_total_hits_as_int")
+                .handleBlocking(this::continueScroll);
+        router.addRoute(Privilege.READ, "DELETE", "/_search/scroll", "/_search/scroll/{scroll_id}")
+                .acceptParameters("scroll_id")
+                .handleBlocking(this::clearScrolls);
+    }
+
+    static @Nullable Duration getKeepAlive(RestRequest request) {
+        return request.getParameter("scroll") == null ? null : request.getDurationParameter("scroll", Duration.ZERO);
+    }
+
+    private RestResponse continueScroll(RestRequest request) {
+        JsonFields body = new JsonFields("scroll", request.parseJsonBody());
+        String scrollId = body.getString("scroll_id", request.getParameter("scroll_id", ""));
+        Duration keepAlive = body.getNode("scroll") == null
+                ? getKeepAlive(request)
+                : body.getParsed("scroll", Duration.ZERO, Quantities::parseDuration);
+        body.rejectUnreadKeys();
+        return RestResponse.ofBytes(
+                200,
+                RestResponse.JSON_TYPE,
+                scrolls.continueScroll(
+                                scrollId, keepAlive, request.getBooleanParameter("rest_total_hits_as_int", false))
+                        .join());
+    }
+
+    private RestResponse clearScrolls(RestRequest request) {
+        JsonFields body = new JsonFields("clear scroll", request.parseJsonBody());
+        List<String> scrollIds = body.getNode("scroll_id") == null
+                ? request.getListParameter("scroll_id")
+                : body.getStrings("scroll_id");
+        body.rejectUnreadKeys();
+        if (scrollIds.isEmpty()) {
+            throw new StoreException(400, "action_request_validation_exception", "[scroll_id] is required");
+        }
+        if (scrollIds.contains("_all")) {
+            IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name), "*");
+        }
+        int freedCount = scrollIds.stream().mapToInt(scrolls::clearScroll).sum();
+        return RestResponse.ofJson(
+                freedCount > 0 || scrollIds.contains("_all") ? 200 : 404,
+                Json.MAPPER.createObjectNode().put("succeeded", true).put("num_freed", freedCount));
+    }
+}

@@ -1,0 +1,111 @@
+package io.seqstore.rest.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.search.SearchResult;
+import io.seqstore.node.search.SearchService;
+import io.seqstore.node.write.WriteService;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import io.seqstore.search.fetch.RawJson;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
+import java.util.List;
+
+/** {@code _search}, {@code _count} and {@code _refresh}, and the registration of all search endpoints. */
+public final class SearchEndpoints {
+    private final SearchService service;
+    private final Catalog catalog;
+
+    private SearchEndpoints(SearchService service, Catalog catalog) {
+        this.service = service;
+        this.catalog = catalog;
+    }
+
+    public static void register(Router router, Catalog catalog, SearchService service, WriteService writeService) {
+        SearchEndpoints endpoints = new SearchEndpoints(service, catalog);
+        router.addRoute(Privilege.READ, "GET,POST", "/_search", "/{index}/_search")
+                .acceptParameters(SearchParameters.TARGET)
+                .acceptParameters(SearchParameters.QUERY)
+                .acceptParameters(SearchParameters.EXECUTION)
+                .acceptParameters(SearchParameters.BODY_SCALARS)
+                .acceptParameters(SearchParameters.BODY_LISTS)
+                .acceptParameters(SearchParameters.HITS)
+                .handleBlocking(endpoints::searchDocuments);
+        router.addRoute(Privilege.READ, "GET,POST", "/_count", "/{index}/_count")
+                .acceptParameters(SearchParameters.TARGET)
+                .acceptParameters(SearchParameters.QUERY)
+                .acceptParameters("allow_partial_search_results")
+                .handleBlocking(endpoints::countDocuments);
+        router.addRoute(Privilege.WRITE, "GET,POST", "/_refresh", "/{index}/_refresh")
+                .acceptParameters(IndexOptions.PARAMETERS)
+                .handleBlocking(endpoints::refreshIndices);
+        new MultiSearchEndpoint(service, catalog).register(router);
+        new ScrollEndpoints(service.getScrolls()).register(router);
+        new FieldCapabilitiesEndpoint(service, catalog).register(router);
+        new DeleteByQueryEndpoint(service, catalog, writeService).register(router);
+    }
+
+    private RestResponse searchDocuments(RestRequest request) throws IOException, InterruptedException {
+        ObjectNode body = request.parseJsonBody();
+        SearchParameters.mergeAll(request, body);
+        try (SearchTask task = service.createTask()) {
+            request.addDisconnectListener(task::cancel);
+            SearchResult result = service.executeSearch(
+                    new SearchTargets(catalog, request).createRequest(body, ScrollEndpoints.getKeepAlive(request)),
+                    task);
+            return RestResponse.ofBytes(
+                    200,
+                    RestResponse.JSON_TYPE,
+                    RawJson.renderObject(generator -> renderResult(result, request, generator)));
+        }
+    }
+
+    static void renderResult(SearchResult result, RestRequest request, JsonGenerator generator) throws IOException {
+        result.renderFields(
+                generator,
+                request.getBooleanParameter("typed_keys", false),
+                request.getBooleanParameter("rest_total_hits_as_int", false));
+    }
+
+    private RestResponse countDocuments(RestRequest request) throws IOException, InterruptedException {
+        ObjectNode body = request.parseJsonBody();
+        JsonFields fields = new JsonFields("count", body);
+        fields.ignoreKeys("query");
+        fields.rejectUnreadKeys();
+        SearchParameters.mergeQuery(request, body.put("size", 0).put("track_total_hits", true));
+        try (SearchTask task = service.createTask()) {
+            request.addDisconnectListener(task::cancel);
+            SearchResult result =
+                    service.executeSearch(new SearchTargets(catalog, request).createRequest(body, null), task);
+            return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, RawJson.renderObject(generator -> {
+                generator.writeNumberField("count", result.getTotalHits());
+                result.renderShards(generator);
+            }));
+        }
+    }
+
+    private RestResponse refreshIndices(RestRequest request) throws InterruptedException {
+        List<IndexMetadata> indices = new SearchTargets(catalog, request).resolveIndices();
+        SearchService.RefreshCounts counts = service.refreshAndIndexShards(
+                indices.stream().flatMap(index -> index.getShardIds().stream()).toList());
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        response.putObject("_shards")
+                .put(
+                        "total",
+                        indices.stream()
+                                .mapToInt(index ->
+                                        index.getShardCount() * index.settings().getCopyCount())
+                                .sum())
+                .put("successful", counts.successfulCopies())
+                .put("failed", counts.failedCopies());
+        return RestResponse.ofJson(response);
+    }
+}

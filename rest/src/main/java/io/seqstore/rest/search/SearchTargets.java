@@ -1,0 +1,53 @@
+package io.seqstore.rest.search;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.search.SearchRequest;
+import io.seqstore.rest.http.RestRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the indices and copies that a request names. {@code parameters} are its query parameters or a multi-search header. */
+record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nullable String> parameters) {
+    SearchTargets(Catalog catalog, RestRequest request) {
+        this(catalog, request, request::getParameter);
+    }
+
+    /** Blocks. */
+    List<IndexMetadata> resolveIndices() {
+        return catalog.resolveIndices(
+                        parameters.apply("index"), IndexOptions.parse(parameters), request::isIndexAllowed)
+                .join()
+                .indices();
+    }
+
+    /** Blocks. */
+    SearchRequest createRequest(ObjectNode body, @Nullable Duration scrollKeepAlive) {
+        String searchType = parameters.apply("search_type");
+        if (searchType != null && !searchType.equals("query_then_fetch")) {
+            throw StoreException.ofIllegalArgument("[search_type] does not support [" + searchType + "]");
+        }
+        if (request.getBooleanParameter("rest_total_hits_as_int", false) && !body.has("track_total_hits")) {
+            body.put("track_total_hits", true);
+        }
+        String routing = parameters.apply("routing");
+        String allowPartial = parameters.apply("allow_partial_search_results");
+        return new SearchRequest(
+                resolveIndices(),
+                body,
+                parameters.apply("preference"),
+                routing == null || routing.isEmpty() ? List.of() : List.of(routing.split(",")),
+                allowPartial == null
+                        ? null
+                        : (allowPartial.isEmpty()
+                                || Setting.ofBoolean("allow_partial_search_results", false)
+                                        .parseValue(allowPartial)),
+                scrollKeepAlive);
+    }
+}

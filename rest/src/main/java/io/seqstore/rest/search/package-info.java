@@ -1,0 +1,2 @@
+/** The search endpoints. */
+package io.seqstore.rest.search;

@@ -56,6 +56,10 @@ public record ClusterOptions(
         return 2 * (nodeCount + (dedicatedControllers ? CONTROLLER_COUNT : 0));
     }
 
+    boolean usesTls() {
+        return settings.containsKey("security.directory");
+    }
+
     /** Returns the same layout with more process options. A null heap or empty CPU lists keep the present value. */
     public ClusterOptions withProcessOptions(
             @Nullable String newHeap,

@@ -108,7 +108,7 @@ public final class LocalCluster {
     public void start() throws IOException, InterruptedException {
         startNodes(nodes);
         // The launcher has no credentials for the health request of a secured cluster.
-        if (!Boolean.parseBoolean(options.settings().get("security.enabled"))) {
+        if (!options.usesTls()) {
             try (HttpClient client =
                     HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
                 List<LocalNode> dataNodes =

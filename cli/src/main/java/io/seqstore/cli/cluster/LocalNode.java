@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The identity, ports and files of one process of a local cluster. */
-public record LocalNode(String name, List<String> roles, String rack, int httpPort, int transportPort, Path directory) {
+public record LocalNode(String name, List<String> roles, String rack, int httpPort, int transportPort, Path directory, boolean tls) {
     public static final String HOST = "127.0.0.1";
 
     /** Returns data nodes, then dedicated controllers. All HTTP ports precede the transport ports. */
@@ -25,7 +25,7 @@ public record LocalNode(String name, List<String> roles, String rack, int httpPo
             String rack = "rack-" + (ordinal % options.rackCount() + 1);
             int httpPort = options.basePort() + index;
             nodes.add(new LocalNode(
-                    name, roles, rack, httpPort, httpPort + processCount, clusterDirectory.resolve(name)));
+                    name, roles, rack, httpPort, httpPort + processCount, clusterDirectory.resolve(name), options.usesTls()));
         }
         return List.copyOf(nodes);
     }
@@ -39,7 +39,7 @@ public record LocalNode(String name, List<String> roles, String rack, int httpPo
     }
 
     public String getHttpUrl() {
-        return "http://" + HOST + ":" + httpPort;
+        return (tls ? "https://" : "http://") + HOST + ":" + httpPort;
     }
 
     public Path getDataDirectory() {

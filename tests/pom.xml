@@ -36,7 +36,7 @@
           <forkCount>0.22C</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
-            <seqstore.home>${project.parent.basedir}</seqstore.home>
+            <seqstore.home>${project.basedir}/..</seqstore.home>
           </systemPropertyVariables>
         </configuration>
         <executions>

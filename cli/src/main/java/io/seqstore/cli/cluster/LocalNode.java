@@ -7,7 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The identity, ports and files of one process of a local cluster. */
-public record LocalNode(String name, List<String> roles, String rack, int httpPort, int transportPort, Path directory, boolean tls) {
+public record LocalNode(
+        String name, List<String> roles, String rack, int httpPort, int transportPort, Path directory, boolean tls) {
     public static final String HOST = "127.0.0.1";
 
     /** Returns data nodes, then dedicated controllers. All HTTP ports precede the transport ports. */
@@ -25,7 +26,13 @@ public record LocalNode(String name, List<String> roles, String rack, int httpPo
             String rack = "rack-" + (ordinal % options.rackCount() + 1);
             int httpPort = options.basePort() + index;
             nodes.add(new LocalNode(
-                    name, roles, rack, httpPort, httpPort + processCount, clusterDirectory.resolve(name), options.usesTls()));
+                    name,
+                    roles,
+                    rack,
+                    httpPort,
+                    httpPort + processCount,
+                    clusterDirectory.resolve(name),
+                    options.usesTls()));
         }
         return List.copyOf(nodes);
     }

@@ -150,7 +150,9 @@ public final class Workload implements AutoCloseable {
     }
 
     public void recordNote(String text) {
-        if (running) { recorder.recordEvent(new Event.Note(recorder.getTimeNanos(), text)); }
+        if (running) {
+            recorder.recordEvent(new Event.Note(recorder.getTimeNanos(), text));
+        }
     }
 
     /** Waits until each kind of write has been sent after this call and acknowledged. */

@@ -10,6 +10,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.LifecycleService;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.rest.allocation.AllocationEndpoints;
 import io.seqstore.rest.cat.CatEndpoints;
 import io.seqstore.rest.cluster.HealthEndpoint;
 import io.seqstore.rest.cluster.InfoEndpoints;
@@ -104,6 +105,7 @@ public final class Server implements AutoCloseable {
         HealthEndpoint health = new HealthEndpoint(
                 node.getSettings().get(NodeSettings.CLUSTER_NAME), metadataAccess, this::waitForMembership);
         health.register(router);
+        AllocationEndpoints.register(router, node.getController());
         new WriteEndpoints(
                         catalog,
                         node.getWriteService(),

@@ -29,6 +29,9 @@ public final class IndexSettings {
             Setting.ofInt("index.mapping.total_fields.limit", 1_000, 0, 1_000_000);
     public static final Setting<Boolean> HIDDEN = Setting.ofBoolean("index.hidden", false);
 
+    /** Set while a snapshot is being restored into the index. */
+    public static final String RESTORE_SOURCE_KEY = "index.restore.source";
+
     /** The settings that have a type and a default. */
     public static final List<Setting<?>> ALL = List.of(
             NUMBER_OF_SHARDS,
@@ -177,7 +180,7 @@ public final class IndexSettings {
                 throw StoreException.ofIllegalArgument(
                         "setting [" + key + "] with value [" + value + "] is not supported");
             }
-        } else if (!STORED_KEYS.matcher(key).matches()) {
+        } else if (!STORED_KEYS.matcher(key).matches() && !key.equals(RESTORE_SOURCE_KEY)) {
             throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
         }
     }

@@ -1,0 +1,67 @@
+package io.seqstore.rest.security;
+
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.seqstore.common.metadata.ClusterMetadata;
+import java.io.IOException;
+import java.util.List;
+import io.seqstore.common.settings.NodeSettings;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.seqstore.rest.http.RequestFilter;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.common.settings.Settings;
+import java.util.function.Supplier;
+import io.seqstore.transport.TransportTls;
+import io.netty.handler.ssl.SslContext;
+
+/** The security configuration of a node, validated before anything listens. */
+public final class NodeSecurity {
+    /** Setting it enables TLS and authentication. */
+    public static final Setting<String> DIRECTORY = Setting.ofString("security.directory", "");
+
+    /** Further host names under which clients reach an unsecured loopback node, such as that of a reverse proxy. */
+    public static final Setting<List<String>> ALLOWED_HOSTS = Setting.ofList("security.allowed_hosts", "");
+
+    public static final List<Setting<?>> SETTINGS = List.of(DIRECTORY, ALLOWED_HOSTS);
+
+    private final @Nullable SecurityDirectory directory;
+    private final BrowserGuard browserGuard;
+
+    /** Throws if {@code settings} would expose an unsecured node without the operator's explicit consent. */
+    public NodeSecurity(Settings settings) throws IOException {
+        String path = settings.get(DIRECTORY);
+        boolean explicit = settings.contains(NodeSettings.SECURITY_ENABLED);
+        boolean enabled = explicit ? settings.get(NodeSettings.SECURITY_ENABLED) : !path.isEmpty();
+        String host = settings.get(NodeSettings.NETWORK_HOST);
+        boolean loopback = Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+        if (enabled && path.isEmpty()) {
+            throw new IllegalArgumentException("security.enabled=true requires security.directory; create it with `seqstore security init`");
+        }
+        if (!enabled && !explicit && !loopback) {
+            throw new IllegalArgumentException("network.host=" + host + " is not a loopback address: run `seqstore security init` and set security.directory,"
+                    + " or set security.enabled=false to listen without TLS and authentication");
+        }
+        directory = enabled ? new SecurityDirectory(Path.of(path)) : null;
+        List<String> hostPatterns = new ArrayList<>(settings.get(ALLOWED_HOSTS));
+        hostPatterns.addAll(enabled || !loopback ? List.of("*") : List.of("localhost", host, NodeSettings.getPublishHost(settings)));
+        browserGuard = new BrowserGuard(hostPatterns);
+    }
+
+    public @Nullable TransportTls createTransportTls() throws IOException {
+        return directory == null ? null : directory.createTransportTls();
+    }
+
+    public @Nullable SslContext createHttpTls() throws IOException {
+        return directory == null ? null : directory.createHttpTls();
+    }
+
+    public RequestFilter createRequestFilter(Supplier<ClusterMetadata> metadataSupplier) throws IOException {
+        RequestFilter authenticator = directory == null ? RequestFilter.ALLOW_ALL : new Authenticator(directory.readAdminHash(), metadataSupplier);
+        return (request, privilege) -> {
+            browserGuard.checkRequest(request);
+            return authenticator.authenticate(request, privilege);
+        };
+    }
+}

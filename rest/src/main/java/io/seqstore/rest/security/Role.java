@@ -1,0 +1,67 @@
+package io.seqstore.rest.security;
+
+import java.util.ArrayList;
+import io.seqstore.rest.http.JsonFields;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import io.seqstore.rest.http.Privilege;
+import java.util.Set;
+import io.seqstore.common.StoreException;
+import java.util.TreeSet;
+import io.seqstore.common.Wildcards;
+/** Privileges on the cluster and on index patterns, in Elasticsearch's JSON form. */
+record Role(List<String> cluster, List<IndexGrant> indices) {
+    static final String SUPERUSER_NAME = "superuser";
+    static final String ALL = "all";
+
+    private static final Set<Privilege> CLUSTER_MANAGEMENT = Set.of(Privilege.CLUSTER_MONITOR, Privilege.CLUSTER_ADMIN);
+    private static final Set<Privilege> INDEX_ADMINISTRATION = Set.of(Privilege.READ, Privilege.WRITE, Privilege.ADMIN);
+    private static final Map<String, Set<Privilege>> CLUSTER_PRIVILEGES = Map.of("monitor", Set.of(Privilege.CLUSTER_MONITOR), "manage", CLUSTER_MANAGEMENT, ALL, CLUSTER_MANAGEMENT);
+    private static final Map<String, Set<Privilege>> INDEX_PRIVILEGES = Map.of("read", Set.of(Privilege.READ), "write", Set.of(Privilege.WRITE), "admin", INDEX_ADMINISTRATION, ALL, INDEX_ADMINISTRATION);
+
+    static final Role SUPERUSER = new Role(List.of(ALL), List.of(new IndexGrant(List.of("*"), List.of(ALL))));
+
+    record IndexGrant(List<String> names, List<String> privileges) {}
+
+    static Role parseRole(JsonNode body) {
+        JsonFields fields = new JsonFields(body, "role", "cluster", "indices", "index");
+        List<IndexGrant> grants = new ArrayList<>();
+        for (String fieldName : List.of("indices", "index")) {
+            for (JsonNode element : fields.getElements(fieldName)) {
+                JsonFields grantFields = new JsonFields(element, fieldName, "names", "privileges");
+                IndexGrant grant = new IndexGrant(grantFields.getStrings("names"), validatePrivileges(grantFields.getStrings("privileges"), INDEX_PRIVILEGES));
+                if (grant.names.isEmpty() || grant.privileges.isEmpty()) {
+                    throw StoreException.ofIllegalArgument("each element of [" + fieldName + "] requires [names] and [privileges]");
+                }
+                if (grant.names.stream().anyMatch(name -> name.matches("[-/].*|.*[?,].*"))) {
+                    throw StoreException.ofIllegalArgument("names=" + grant.names + " is not supported: use index names and the wildcard *");
+                }
+                grants.add(grant);
+            }
+        }
+        return new Role(validatePrivileges(fields.getStrings("cluster"), CLUSTER_PRIVILEGES), grants);
+    }
+
+    /** Returns whether the role has {@code privilege} on the cluster or on some index. */
+    boolean grantsPrivilege(Privilege privilege) {
+        return includesPrivilege(cluster, CLUSTER_PRIVILEGES, privilege) || indices.stream().anyMatch(grant -> includesPrivilege(grant.privileges, INDEX_PRIVILEGES, privilege));
+    }
+
+    boolean grantsPrivilege(Privilege privilege, String indexName) {
+        return indices.stream().anyMatch(grant -> includesPrivilege(grant.privileges, INDEX_PRIVILEGES, privilege) && Wildcards.matchesAny(grant.names, indexName));
+    }
+
+    private static boolean includesPrivilege(List<String> names, Map<String, Set<Privilege>> definitions, Privilege privilege) {
+        return names.stream().anyMatch(name -> definitions.getOrDefault(name, Set.of()).contains(privilege));
+    }
+
+    private static List<String> validatePrivileges(List<String> names, Map<String, Set<Privilege>> definitions) {
+        for (String name : names) {
+            if (!definitions.containsKey(name)) {
+                throw StoreException.ofIllegalArgument("privilege [" + name + "] is not supported; expected one of " + new TreeSet<>(definitions.keySet()));
+            }
+        }
+        return names;
+    }
+}

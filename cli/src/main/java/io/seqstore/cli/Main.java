@@ -3,6 +3,7 @@ package io.seqstore.cli;
 import io.seqstore.cli.cluster.ClusterCommand;
 import io.seqstore.cli.demo.DemoCommand;
 import io.seqstore.cli.ingest.IngestCommand;
+import io.seqstore.cli.security.SecurityCommand;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
             SearchCommand.class,
             BenchCommand.class,
             VerifyCommand.class,
+            SecurityCommand.class,
             StatusCommand.class
         })
 public final class Main {

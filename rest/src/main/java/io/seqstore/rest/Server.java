@@ -10,6 +10,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.LifecycleService;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.rest.allocation.AllocationEndpoints;
 import io.seqstore.rest.cat.CatEndpoints;
 import io.seqstore.rest.cluster.HealthEndpoint;
@@ -32,6 +33,9 @@ import io.seqstore.rest.indices.ReplicationEndpoints;
 import io.seqstore.rest.indices.TemplateEndpoints;
 import io.seqstore.rest.monitoring.MonitoringHandlers;
 import io.seqstore.rest.search.SearchEndpoints;
+import io.seqstore.rest.security.NodeSecurity;
+import io.seqstore.rest.security.SecurityEndpoints;
+import io.seqstore.rest.snapshot.SnapshotEndpoints;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -48,6 +52,8 @@ public final class Server implements AutoCloseable {
     public static final List<Setting<?>> SETTINGS = Stream.<List<Setting<?>>>of(
                     Node.SETTINGS,
                     HttpLimits.ALL,
+                    NodeSecurity.SETTINGS,
+                    List.of(SnapshotService.ALLOWED_ROOTS),
                     List.of(InfoEndpoints.COMPATIBLE_VERSION, LifecycleService.POLL_INTERVAL))
             .flatMap(List::stream)
             .toList();
@@ -64,16 +70,17 @@ public final class Server implements AutoCloseable {
     /** Validates {@code settings} and returns once the node listens for HTTP. It joins its cluster in the background. */
     public static Server start(Settings settings) throws IOException {
         settings.validate(SETTINGS);
-        Node node = Node.start(settings, null);
+        NodeSecurity security = new NodeSecurity(settings);
+        Node node = Node.start(settings, security.createTransportTls());
         try {
-            return new Server(node);
+            return new Server(node, security);
         } catch (IOException | RuntimeException failure) {
             node.close();
             throw failure;
         }
     }
 
-    private Server(Node node) throws IOException {
+    private Server(Node node, NodeSecurity security) throws IOException {
         this.node = node;
         Settings settings = node.getSettings();
         workers = Executors.newFixedThreadPool(
@@ -84,7 +91,7 @@ public final class Server implements AutoCloseable {
         HttpLimits limits = HttpLimits.from(settings);
         HttpServices services = new HttpServices(
                 new Router(),
-                requireMembership(RequestFilter.ALLOW_ALL),
+                requireMembership(security.createRequestFilter(node::getMetadata)),
                 limits,
                 new MemoryBudget(limits.maxInFlightBytes()),
                 workers,
@@ -92,7 +99,8 @@ public final class Server implements AutoCloseable {
         registerEndpoints(services, catalog, rollover);
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
-        httpServer = new HttpServer(address, node.getTransport().getEventLoopGroup(), null, services);
+        httpServer =
+                new HttpServer(address, node.getTransport().getEventLoopGroup(), security.createHttpTls(), services);
         lifecycle = new LifecycleService(settings, catalog, rollover);
         node.joinCluster(getHttpEndpoint()).thenRun(() -> membership.complete(true));
         LOGGER.info("node [{}] serves HTTP on {}", node.getName(), getHttpEndpoint());
@@ -116,6 +124,8 @@ public final class Server implements AutoCloseable {
         new GetEndpoints(metadataAccess, node.getGetService()).register(router);
         new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
         SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
+        new SecurityEndpoints(metadataAccess).register(router);
+        new SnapshotEndpoints(new SnapshotService(node, catalog)).register(router);
         new AliasEndpoints(catalog).register(router);
         new TemplateEndpoints(metadataAccess).register(router);
         new DataStreamEndpoints(catalog, rollover).register(router);

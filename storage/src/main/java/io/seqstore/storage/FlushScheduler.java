@@ -29,10 +29,12 @@ final class FlushScheduler {
     @Nullable
     Runnable selectFlush(List<StoredCopy> copies, long nowMillis) {
         if (copies.isEmpty()) {
+            context.oldestUnflushedPosition = CopyLog.NO_POSITION;
             return null;
         }
         StoredCopy oldest = Collections.min(copies, Comparator.comparingLong(copy -> copy.log.getPinnedPosition()));
-        if (oldest.log.getPinnedPosition() < context.wal.getDurablePosition() - context.config.walBytes()) {
+        context.oldestUnflushedPosition = oldest.log.getPinnedPosition();
+        if (context.oldestUnflushedPosition < context.wal.getDurablePosition() - context.config.walBytes()) {
             return oldest::flush;
         }
         if (context.heapBytes.get() > context.config.heapBytes()) {

@@ -16,6 +16,9 @@ final class StorageContext {
     final LongAdder scrubbedBytes = new LongAdder();
     volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
 
+    /** The position of the oldest unflushed record of any usable copy, as of the last flush check. */
+    volatile long oldestUnflushedPosition = CopyLog.NO_POSITION;
+
     /** Set at shutdown, to cancel merges and compactions. */
     volatile boolean stopping;
 

@@ -31,6 +31,10 @@ public final class StorageThreads implements AutoCloseable {
     /** Commits wait while unflushed data exceeds this multiple of its heap budget, which in turn stops its growth. */
     private static final int STALL_FACTOR = 3;
 
+    /** The interval between commits while flushes are behind by twice the log size. It leaves the disk to the flushes. */
+    private static final long THROTTLED_SYNC_INTERVAL_NANOS =
+            Duration.ofMillis(50).toNanos();
+
     private final NodeStorage storage;
     private final StorageContext context;
     private final Consumer<Exception> logFailureListener;
@@ -89,7 +93,7 @@ public final class StorageThreads implements AutoCloseable {
         WriteAheadLog wal = context.wal;
         Thread commitThread = Thread.currentThread();
         wal.setAppendListener(() -> LockSupport.unpark(commitThread));
-        long intervalNanos = context.config.walSyncInterval().toNanos();
+
         for (long reportedPosition = 0; !context.stopping; ) {
             if (wal.getAppendedPosition() == reportedPosition) {
                 wal.commitThrough(reportedPosition); // Throws if another thread's commit failed.
@@ -111,6 +115,10 @@ public final class StorageThreads implements AutoCloseable {
                 }
                 reportedPosition = position;
             }
+            boolean throttled = context.oldestUnflushedPosition < position - 2 * context.config.walBytes();
+            long intervalNanos = throttled
+                    ? THROTTLED_SYNC_INTERVAL_NANOS
+                    : context.config.walSyncInterval().toNanos();
             if (intervalNanos > 0) {
                 waitForStop(startNanos + intervalNanos - System.nanoTime());
             }

@@ -1,23 +1,23 @@
 package io.seqstore.cli.security;
 
-import java.security.KeyPairGenerator;
-import java.math.BigInteger;
-import java.util.Date;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import io.seqstore.rest.security.SecurityDirectory;
+import java.io.IOException;
 import java.io.StringWriter;
-import java.util.UUID;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -60,20 +60,37 @@ record CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) 
             if (!(parser.readObject() instanceof PrivateKeyInfo keyInfo)) {
                 throw new IOException(keyFile + " is not an unencrypted PKCS #8 private key");
             }
-            return new CertificateAuthority(SecurityDirectory.readCertificate(certificateFile),
-                    new JcaPEMKeyConverter().setAlgorithmMapping(keyInfo.getPrivateKeyAlgorithm().getAlgorithm(), "EC").getPrivateKey(keyInfo));
+            return new CertificateAuthority(
+                    SecurityDirectory.readCertificate(certificateFile),
+                    new JcaPEMKeyConverter()
+                            .setAlgorithmMapping(
+                                    keyInfo.getPrivateKeyAlgorithm().getAlgorithm(), "EC")
+                            .getPrivateKey(keyInfo));
         }
     }
 
     /** Issues a server and client certificate for {@code hosts}, which are DNS names or IP addresses. */
-    PemIdentity issueCertificate(String nodeName, List<String> hosts, Duration validity) throws IOException, GeneralSecurityException {
+    PemIdentity issueCertificate(String nodeName, List<String> hosts, Duration validity)
+            throws IOException, GeneralSecurityException {
         KeyPair keys = generateKeyPair();
-        GeneralName[] names = hosts.stream().map(host -> new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host)).toArray(GeneralName[]::new);
-        X509v3CertificateBuilder builder = createBuilder(certificate.getSubjectX500Principal(), new X500Principal("CN=" + nodeName), keys.getPublic(), validity)
+        GeneralName[] names = hosts.stream()
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        X509v3CertificateBuilder builder = createBuilder(
+                        certificate.getSubjectX500Principal(),
+                        new X500Principal("CN=" + nodeName),
+                        keys.getPublic(),
+                        validity)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}))
-                .addExtension(Extension.authorityKeyIdentifier, false, new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {
+                    KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
+                }))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()))
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
         return signCertificate(builder, privateKey, keys);
     }
@@ -84,15 +101,30 @@ record CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) 
         return generator.generateKeyPair();
     }
 
-    private static X509v3CertificateBuilder createBuilder(X500Principal issuer, X500Principal subject, PublicKey publicKey, Duration validity) throws IOException, GeneralSecurityException {
+    private static X509v3CertificateBuilder createBuilder(
+            X500Principal issuer, X500Principal subject, PublicKey publicKey, Duration validity)
+            throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
-        return new JcaX509v3CertificateBuilder(issuer, new BigInteger(127, new SecureRandom()), Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)), Date.from(now.plus(validity)), subject, publicKey)
-                .addExtension(Extension.subjectKeyIdentifier, false, new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(127, new SecureRandom()),
+                        Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
+                        Date.from(now.plus(validity)),
+                        subject,
+                        publicKey)
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
     }
 
-    private static PemIdentity signCertificate(X509v3CertificateBuilder builder, PrivateKey issuerKey, KeyPair subjectKeys) throws IOException, GeneralSecurityException {
+    private static PemIdentity signCertificate(
+            X509v3CertificateBuilder builder, PrivateKey issuerKey, KeyPair subjectKeys)
+            throws IOException, GeneralSecurityException {
         try {
-            return new PemIdentity(encodePem(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))), encodePem(new JcaPKCS8Generator(subjectKeys.getPrivate(), null)));
+            return new PemIdentity(
+                    encodePem(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))),
+                    encodePem(new JcaPKCS8Generator(subjectKeys.getPrivate(), null)));
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
         }

@@ -1,26 +1,28 @@
 package io.seqstore.cli.security;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.util.List;
 import io.seqstore.common.settings.NodeSettings;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import io.seqstore.rest.security.Secrets;
 import io.seqstore.rest.security.SecurityDirectory;
-import java.util.stream.Stream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bouncycastle.util.IPAddress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Creates whatever is missing among the CA, the administrator's credential and the node directories. It replaces none of them. */
-@Command(name = "init", description = "Create a cluster CA, an admin credential and one directory per node. Run it again to add nodes.")
+@Command(
+        name = "init",
+        description = "Create a cluster CA, an admin credential and one directory per node. Run it again to add nodes.")
 final class InitCommand implements Callable<Integer> {
     private static final String CA_KEY = "ca.key";
     private static final String ADMIN_CREDENTIAL = "admin.credential";
@@ -29,13 +31,23 @@ final class InitCommand implements Callable<Integer> {
 
     private record NodeHosts(String name, List<String> hosts) {}
 
-    @Option(names = "--output-dir", paramLabel = "DIR", required = true, description = "Directory for all files. Keep it private.")
+    @Option(
+            names = "--output-dir",
+            paramLabel = "DIR",
+            required = true,
+            description = "Directory for all files. Keep it private.")
     Path outputDirectory = Path.of("");
 
-    @Option(names = "--days", paramLabel = "N", description = "Validity of node certificates (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--days",
+            paramLabel = "N",
+            description = "Validity of node certificates (default: ${DEFAULT-VALUE}).")
     int validityDays = 820;
 
-    @Parameters(arity = "1..*", paramLabel = "NAME[=HOST,...]", description = "A node with its DNS names and IP addresses. Loopback is always included.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "NAME[=HOST,...]",
+            description = "A node with its DNS names and IP addresses. Loopback is always included.")
     List<String> nodeArguments = new ArrayList<>();
 
     @Override
@@ -51,19 +63,24 @@ final class InitCommand implements Callable<Integer> {
         CertificateAuthority authority = openAuthority();
         String adminHash = Secrets.hashSecret(openAdminPassword());
         for (NodeHosts node : nodes) {
-            CertificateAuthority.PemIdentity identity = authority.issueCertificate(node.name, node.hosts, Duration.ofDays(validityDays));
+            CertificateAuthority.PemIdentity identity =
+                    authority.issueCertificate(node.name, node.hosts, Duration.ofDays(validityDays));
             Path directory = createPrivateDirectory(outputDirectory.resolve(node.name));
             writePrivateFile(directory.resolve(SecurityDirectory.NODE_KEY), identity.privateKey());
             writePrivateFile(directory.resolve(SecurityDirectory.ADMIN_HASH), adminHash + "\n");
             Files.writeString(directory.resolve(SecurityDirectory.NODE_CERTIFICATE), identity.certificate());
-            Files.copy(outputDirectory.resolve(SecurityDirectory.CA_CERTIFICATE), directory.resolve(SecurityDirectory.CA_CERTIFICATE));
+            Files.copy(
+                    outputDirectory.resolve(SecurityDirectory.CA_CERTIFICATE),
+                    directory.resolve(SecurityDirectory.CA_CERTIFICATE));
             System.out.println("Created " + directory + " for " + String.join(", ", node.hosts));
         }
-        System.out.printf("""
+        System.out.printf(
+                """
 
                 Copy each node's directory to that node and set security.directory to it.
                 Clients trust %s. The administrator's NAME:PASSWORD is in %s.
-                """, outputDirectory.resolve(SecurityDirectory.CA_CERTIFICATE), outputDirectory.resolve(ADMIN_CREDENTIAL));
+                """,
+                outputDirectory.resolve(SecurityDirectory.CA_CERTIFICATE), outputDirectory.resolve(ADMIN_CREDENTIAL));
         return 0;
     }
 
@@ -71,15 +88,21 @@ final class InitCommand implements Callable<Integer> {
         String[] nameAndHosts = argument.split("=", 2);
         String name = NodeSettings.NODE_NAME.parseValue(nameAndHosts[0]);
         if (name.startsWith(".") || Files.exists(outputDirectory.resolve(name))) {
-            throw new IllegalArgumentException(outputDirectory.resolve(name) + " exists; to renew that node's certificate, move the directory first");
+            throw new IllegalArgumentException(outputDirectory.resolve(name)
+                    + " exists; to renew that node's certificate, move the directory first");
         }
         List<String> hosts = nameAndHosts.length == 1 ? List.of() : List.of(nameAndHosts[1].split(",", -1));
         for (String host : hosts) {
             if (!IPAddress.isValid(host) && !DNS_NAME.matcher(host).matches()) {
-                throw new IllegalArgumentException("host [" + host + "] of node [" + name + "] is neither a DNS name nor an IP address");
+                throw new IllegalArgumentException(
+                        "host [" + host + "] of node [" + name + "] is neither a DNS name nor an IP address");
             }
         }
-        return new NodeHosts(name, Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1", "::1")).distinct().toList());
+        return new NodeHosts(
+                name,
+                Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1", "::1"))
+                        .distinct()
+                        .toList());
     }
 
     private CertificateAuthority openAuthority() throws IOException, GeneralSecurityException {
@@ -108,10 +131,14 @@ final class InitCommand implements Callable<Integer> {
     }
 
     private static Path createPrivateDirectory(Path directory) throws IOException {
-        return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        return Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
     private static void writePrivateFile(Path file, String content) throws IOException {
-        Files.writeString(Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))), content);
+        Files.writeString(
+                Files.createFile(
+                        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
+                content);
     }
 }

@@ -3,5 +3,8 @@ package io.seqstore.cli.security;
 import picocli.CommandLine.Command;
 
 /** Groups the security subcommands. */
-@Command(name = "security", description = "Create the certificates and the credential of a secured cluster.", subcommands = InitCommand.class)
+@Command(
+        name = "security",
+        description = "Create the certificates and the credential of a secured cluster.",
+        subcommands = InitCommand.class)
 public final class SecurityCommand {}

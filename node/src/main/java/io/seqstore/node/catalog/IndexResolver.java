@@ -48,7 +48,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
             throw StoreException.ofIllegalArgument(
                     "[" + name + "] has " + indexNames.size() + " indices, but this request needs exactly one");
         }
-        return index != null ? index : metadata.getIndex(indexNames.getFirst());
+        return RestoreBlock.requireRestored(index != null ? index : metadata.getIndex(indexNames.getFirst()));
     }
 
     /** Throws a 403 unless {@code isAllowed} accepts the index, or its data stream. */

@@ -11,6 +11,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.Templates;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -83,7 +84,7 @@ final class WriteTarget {
         if (writeIndex == null) {
             throw StoreException.ofIndexNotFound(name.text);
         }
-        index = writeIndex;
+        index = RestoreBlock.requireRestored(writeIndex);
     }
 
     /** Returns why {@code item} cannot be written to this target, or null if it can. */

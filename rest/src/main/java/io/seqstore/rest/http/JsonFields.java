@@ -1,10 +1,11 @@
 package io.seqstore.rest.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.seqstore.common.StoreException;
+
 /** Reads the fields of a JSON object in a request. An unknown field or a value of the wrong type gets a 400 that names it. */
 public final class JsonFields {
     private final JsonNode object;
@@ -15,7 +16,8 @@ public final class JsonFields {
         }
         for (Map.Entry<String, JsonNode> field : object.properties()) {
             if (!List.of(supportedNames).contains(field.getKey())) {
-                throw StoreException.ofIllegalArgument("field [" + field.getKey() + "] of [" + description + "] is not supported");
+                throw StoreException.ofIllegalArgument(
+                        "field [" + field.getKey() + "] of [" + description + "] is not supported");
             }
         }
         this.object = object;
@@ -43,7 +45,9 @@ public final class JsonFields {
     }
 
     public List<String> getStrings(String name) {
-        return getElements(name).stream().map(element -> requireText(element, name)).toList();
+        return getElements(name).stream()
+                .map(element -> requireText(element, name))
+                .toList();
     }
 
     private static String requireText(JsonNode value, String name) {

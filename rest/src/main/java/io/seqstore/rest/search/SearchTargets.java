@@ -6,6 +6,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.search.SearchRequest;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
@@ -21,10 +22,13 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
 
     /** Blocks. */
     List<IndexMetadata> resolveIndices() {
-        return catalog.resolveIndices(
-                        parameters.apply("index"), IndexOptions.parse(parameters), request::isIndexAllowed)
+        return catalog
+                .resolveIndices(parameters.apply("index"), IndexOptions.parse(parameters), request::isIndexAllowed)
                 .join()
-                .indices();
+                .indices()
+                .stream()
+                .map(RestoreBlock::requireRestored)
+                .toList();
     }
 
     /** Blocks. */

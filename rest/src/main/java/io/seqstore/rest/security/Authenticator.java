@@ -1,27 +1,28 @@
 package io.seqstore.rest.security;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import io.seqstore.rest.http.Authorizer;
-import java.util.Base64;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.seqstore.common.metadata.ClusterMetadata;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import io.seqstore.common.FaultPoints;
-import java.time.Instant;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.rest.http.RestRequest;
-import io.seqstore.common.StoreException;
-import java.util.function.Supplier;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.github.benmanes.caffeine.cache.AsyncCache;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Checks Basic and API key credentials against the node's current metadata. */
 final class Authenticator implements RequestFilter {
@@ -34,12 +35,20 @@ final class Authenticator implements RequestFilter {
     private final String adminHash;
     private final Supplier<ClusterMetadata> metadataSupplier;
     private final String cacheSalt = Secrets.generateSecret();
-    private final AsyncCache<PasswordCheck, Boolean> passwordChecks = Caffeine.newBuilder().maximumSize(MAX_CACHED_PASSWORD_CHECKS).buildAsync();
+    private final AsyncCache<PasswordCheck, Boolean> passwordChecks =
+            Caffeine.newBuilder().maximumSize(MAX_CACHED_PASSWORD_CHECKS).buildAsync();
 
     /** One thread, so that wrong passwords cannot take more than one core. */
-    private final Executor passwordExecutor = new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED_PASSWORD_CHECKS),
-            Thread.ofPlatform().name("password-check").daemon().factory(), (task, executor) -> {
-                throw StoreException.ofOverload("more than " + MAX_QUEUED_PASSWORD_CHECKS + " password checks are waiting");
+    private final Executor passwordExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_PASSWORD_CHECKS),
+            Thread.ofPlatform().name("password-check").daemon().factory(),
+            (task, executor) -> {
+                throw StoreException.ofOverload(
+                        "more than " + MAX_QUEUED_PASSWORD_CHECKS + " password checks are waiting");
             });
 
     Authenticator(String adminHash, Supplier<ClusterMetadata> metadataSupplier) {
@@ -51,7 +60,8 @@ final class Authenticator implements RequestFilter {
     public CompletableFuture<Authorizer> authenticate(RestRequest request, Privilege privilege) {
         return privilege == Privilege.ANONYMOUS
                 ? CompletableFuture.completedFuture(Caller.ANONYMOUS)
-                : identifyCaller(request.getHeader("authorization")).thenApply(caller -> caller.authorizeRoute(privilege));
+                : identifyCaller(request.getHeader("authorization"))
+                        .thenApply(caller -> caller.authorizeRoute(privilege));
     }
 
     private CompletableFuture<Caller> identifyCaller(@Nullable String header) {
@@ -61,7 +71,9 @@ final class Authenticator implements RequestFilter {
         String[] schemeAndToken = header.split(" ", 2);
         String[] nameAndSecret;
         try {
-            nameAndSecret = new String(Base64.getDecoder().decode(schemeAndToken[schemeAndToken.length - 1].strip()), UTF_8).split(":", 2);
+            nameAndSecret = new String(
+                            Base64.getDecoder().decode(schemeAndToken[schemeAndToken.length - 1].strip()), UTF_8)
+                    .split(":", 2);
         } catch (IllegalArgumentException e) {
             throw createUnauthorizedError("the credential in the Authorization header is not valid Base64");
         }
@@ -71,11 +83,13 @@ final class Authenticator implements RequestFilter {
         if (nameAndSecret.length == 2 && schemeAndToken[0].equalsIgnoreCase("ApiKey")) {
             return CompletableFuture.completedFuture(authenticateApiKey(nameAndSecret[0], nameAndSecret[1]));
         }
-        throw createUnauthorizedError("the Authorization header must be [Basic base64(name:password)] or [ApiKey base64(id:api_key)]");
+        throw createUnauthorizedError(
+                "the Authorization header must be [Basic base64(name:password)] or [ApiKey base64(id:api_key)]");
     }
 
     private CompletableFuture<Caller> authenticateUser(String name, String password) {
-        Supplier<StoreException> rejection = () -> createUnauthorizedError("unable to authenticate user [" + name + "]");
+        Supplier<StoreException> rejection =
+                () -> createUnauthorizedError("unable to authenticate user [" + name + "]");
         if (name.equals(SecurityDirectory.ADMIN_USER_NAME)) {
             if (!Secrets.matchesSecret(password, adminHash)) {
                 throw rejection.get();
@@ -86,15 +100,18 @@ final class Authenticator implements RequestFilter {
         SecurityEntries.User user = SecurityEntries.USERS.findValue(metadata, name);
         String storedHash = user == null ? Secrets.UNMATCHABLE_PASSWORD_HASH : user.passwordHash();
         return passwordChecks
-                .get(new PasswordCheck(storedHash, Secrets.hashSecret(cacheSalt + name + ":" + password)),
-                        (check, executor) -> CompletableFuture.supplyAsync(() -> Secrets.matchesPassword(password, storedHash), passwordExecutor))
+                .get(
+                        new PasswordCheck(storedHash, Secrets.hashSecret(cacheSalt + name + ":" + password)),
+                        (check, executor) -> CompletableFuture.supplyAsync(
+                                () -> Secrets.matchesPassword(password, storedHash), passwordExecutor))
                 .thenApply(matches -> {
                     if (user == null || !matches) {
                         throw rejection.get();
                     }
                     Map<String, Role> roles = new LinkedHashMap<>();
                     for (String roleName : user.roles()) {
-                        Optional.ofNullable(SecurityEntries.findRole(metadata, roleName)).ifPresent(role -> roles.put(roleName, role));
+                        Optional.ofNullable(SecurityEntries.findRole(metadata, roleName))
+                                .ifPresent(role -> roles.put(roleName, role));
                     }
                     return new Caller(name, roles);
                 });
@@ -106,7 +123,8 @@ final class Authenticator implements RequestFilter {
             throw createUnauthorizedError("unable to authenticate API key [" + id + "]");
         }
         if (key.expirationMillis() != null && key.expirationMillis() <= FaultPoints.getWallClockMillis()) {
-            throw createUnauthorizedError("API key [" + id + "] expired at " + Instant.ofEpochMilli(key.expirationMillis()));
+            throw createUnauthorizedError(
+                    "API key [" + id + "] expired at " + Instant.ofEpochMilli(key.expirationMillis()));
         }
         return new Caller(key.name(), key.roles());
     }
@@ -115,7 +133,10 @@ final class Authenticator implements RequestFilter {
     private ClusterMetadata getMetadata() {
         ClusterMetadata metadata = metadataSupplier.get();
         if (metadata.getVersion() == 0) {
-            throw new StoreException(503, "master_not_discovered_exception", "credentials cannot be checked before the node has joined its cluster");
+            throw new StoreException(
+                    503,
+                    "master_not_discovered_exception",
+                    "credentials cannot be checked before the node has joined its cluster");
         }
         return metadata;
     }

@@ -1,10 +1,11 @@
 package io.seqstore.rest.security;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.rest.http.Authorizer;
+import io.seqstore.rest.http.Privilege;
 import java.util.Locale;
 import java.util.Map;
-import io.seqstore.rest.http.Privilege;
-import io.seqstore.common.StoreException;
+
 /** An authenticated user or API key, with its roles by name. */
 record Caller(String name, Map<String, Role> roles) implements Authorizer {
     static final Caller ANONYMOUS = new Caller("_anonymous", Map.of());
@@ -21,12 +22,14 @@ record Caller(String name, Map<String, Role> roles) implements Authorizer {
 
     /** Returns this caller if it may use routes of {@code privilege}. Their handlers authorize each index. */
     Authorizer authorizeRoute(Privilege privilege) {
-        if (privilege != Privilege.AUTHENTICATED && roles.values().stream().noneMatch(role -> role.grantsPrivilege(privilege))) {
-            throw createPrivilegeError(switch (privilege) {
-                case CLUSTER_MONITOR -> "cluster privilege [monitor]";
-                case CLUSTER_ADMIN -> "cluster privilege [manage]";
-                default -> "index privilege [" + privilege.name().toLowerCase(Locale.ROOT) + "]";
-            });
+        if (privilege != Privilege.AUTHENTICATED
+                && roles.values().stream().noneMatch(role -> role.grantsPrivilege(privilege))) {
+            throw createPrivilegeError(
+                    switch (privilege) {
+                        case CLUSTER_MONITOR -> "cluster privilege [monitor]";
+                        case CLUSTER_ADMIN -> "cluster privilege [manage]";
+                        default -> "index privilege [" + privilege.name().toLowerCase(Locale.ROOT) + "]";
+                    });
         }
         return this;
     }

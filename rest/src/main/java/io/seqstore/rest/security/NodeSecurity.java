@@ -1,20 +1,20 @@
 package io.seqstore.rest.security;
 
-import java.net.InetAddress;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.netty.handler.ssl.SslContext;
 import io.seqstore.common.metadata.ClusterMetadata;
-import java.io.IOException;
-import java.util.List;
 import io.seqstore.common.settings.NodeSettings;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
-import java.util.function.Supplier;
+import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.transport.TransportTls;
-import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The security configuration of a node, validated before anything listens. */
 public final class NodeSecurity {
@@ -37,15 +37,20 @@ public final class NodeSecurity {
         String host = settings.get(NodeSettings.NETWORK_HOST);
         boolean loopback = Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
         if (enabled && path.isEmpty()) {
-            throw new IllegalArgumentException("security.enabled=true requires security.directory; create it with `seqstore security init`");
+            throw new IllegalArgumentException(
+                    "security.enabled=true requires security.directory; create it with `seqstore security init`");
         }
         if (!enabled && !explicit && !loopback) {
-            throw new IllegalArgumentException("network.host=" + host + " is not a loopback address: run `seqstore security init` and set security.directory,"
+            throw new IllegalArgumentException("network.host=" + host
+                    + " is not a loopback address: run `seqstore security init` and set security.directory,"
                     + " or set security.enabled=false to listen without TLS and authentication");
         }
         directory = enabled ? new SecurityDirectory(Path.of(path)) : null;
         List<String> hostPatterns = new ArrayList<>(settings.get(ALLOWED_HOSTS));
-        hostPatterns.addAll(enabled || !loopback ? List.of("*") : List.of("localhost", host, NodeSettings.getPublishHost(settings)));
+        hostPatterns.addAll(
+                enabled || !loopback
+                        ? List.of("*")
+                        : List.of("localhost", host, NodeSettings.getPublishHost(settings)));
         browserGuard = new BrowserGuard(hostPatterns);
     }
 
@@ -58,7 +63,9 @@ public final class NodeSecurity {
     }
 
     public RequestFilter createRequestFilter(Supplier<ClusterMetadata> metadataSupplier) throws IOException {
-        RequestFilter authenticator = directory == null ? RequestFilter.ALLOW_ALL : new Authenticator(directory.readAdminHash(), metadataSupplier);
+        RequestFilter authenticator = directory == null
+                ? RequestFilter.ALLOW_ALL
+                : new Authenticator(directory.readAdminHash(), metadataSupplier);
         return (request, privilege) -> {
             browserGuard.checkRequest(request);
             return authenticator.authenticate(request, privilege);

@@ -1,15 +1,16 @@
 package io.seqstore.rest.security;
 
-import java.util.ArrayList;
-import io.seqstore.rest.http.JsonFields;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.rest.http.JsonFields;
+import io.seqstore.rest.http.Privilege;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.seqstore.rest.http.Privilege;
 import java.util.Set;
-import io.seqstore.common.StoreException;
 import java.util.TreeSet;
-import io.seqstore.common.Wildcards;
+
 /** Privileges on the cluster and on index patterns, in Elasticsearch's JSON form. */
 record Role(List<String> cluster, List<IndexGrant> indices) {
     static final String SUPERUSER_NAME = "superuser";
@@ -17,8 +18,17 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
 
     private static final Set<Privilege> CLUSTER_MANAGEMENT = Set.of(Privilege.CLUSTER_MONITOR, Privilege.CLUSTER_ADMIN);
     private static final Set<Privilege> INDEX_ADMINISTRATION = Set.of(Privilege.READ, Privilege.WRITE, Privilege.ADMIN);
-    private static final Map<String, Set<Privilege>> CLUSTER_PRIVILEGES = Map.of("monitor", Set.of(Privilege.CLUSTER_MONITOR), "manage", CLUSTER_MANAGEMENT, ALL, CLUSTER_MANAGEMENT);
-    private static final Map<String, Set<Privilege>> INDEX_PRIVILEGES = Map.of("read", Set.of(Privilege.READ), "write", Set.of(Privilege.WRITE), "admin", INDEX_ADMINISTRATION, ALL, INDEX_ADMINISTRATION);
+    private static final Map<String, Set<Privilege>> CLUSTER_PRIVILEGES =
+            Map.of("monitor", Set.of(Privilege.CLUSTER_MONITOR), "manage", CLUSTER_MANAGEMENT, ALL, CLUSTER_MANAGEMENT);
+    private static final Map<String, Set<Privilege>> INDEX_PRIVILEGES = Map.of(
+            "read",
+            Set.of(Privilege.READ),
+            "write",
+            Set.of(Privilege.WRITE),
+            "admin",
+            INDEX_ADMINISTRATION,
+            ALL,
+            INDEX_ADMINISTRATION);
 
     static final Role SUPERUSER = new Role(List.of(ALL), List.of(new IndexGrant(List.of("*"), List.of(ALL))));
 
@@ -30,12 +40,16 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
         for (String fieldName : List.of("indices", "index")) {
             for (JsonNode element : fields.getElements(fieldName)) {
                 JsonFields grantFields = new JsonFields(element, fieldName, "names", "privileges");
-                IndexGrant grant = new IndexGrant(grantFields.getStrings("names"), validatePrivileges(grantFields.getStrings("privileges"), INDEX_PRIVILEGES));
+                IndexGrant grant = new IndexGrant(
+                        grantFields.getStrings("names"),
+                        validatePrivileges(grantFields.getStrings("privileges"), INDEX_PRIVILEGES));
                 if (grant.names.isEmpty() || grant.privileges.isEmpty()) {
-                    throw StoreException.ofIllegalArgument("each element of [" + fieldName + "] requires [names] and [privileges]");
+                    throw StoreException.ofIllegalArgument(
+                            "each element of [" + fieldName + "] requires [names] and [privileges]");
                 }
                 if (grant.names.stream().anyMatch(name -> name.matches("[-/].*|.*[?,].*"))) {
-                    throw StoreException.ofIllegalArgument("names=" + grant.names + " is not supported: use index names and the wildcard *");
+                    throw StoreException.ofIllegalArgument(
+                            "names=" + grant.names + " is not supported: use index names and the wildcard *");
                 }
                 grants.add(grant);
             }
@@ -45,21 +59,27 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
 
     /** Returns whether the role has {@code privilege} on the cluster or on some index. */
     boolean grantsPrivilege(Privilege privilege) {
-        return includesPrivilege(cluster, CLUSTER_PRIVILEGES, privilege) || indices.stream().anyMatch(grant -> includesPrivilege(grant.privileges, INDEX_PRIVILEGES, privilege));
+        return includesPrivilege(cluster, CLUSTER_PRIVILEGES, privilege)
+                || indices.stream().anyMatch(grant -> includesPrivilege(grant.privileges, INDEX_PRIVILEGES, privilege));
     }
 
     boolean grantsPrivilege(Privilege privilege, String indexName) {
-        return indices.stream().anyMatch(grant -> includesPrivilege(grant.privileges, INDEX_PRIVILEGES, privilege) && Wildcards.matchesAny(grant.names, indexName));
+        return indices.stream()
+                .anyMatch(grant -> includesPrivilege(grant.privileges, INDEX_PRIVILEGES, privilege)
+                        && Wildcards.matchesAny(grant.names, indexName));
     }
 
-    private static boolean includesPrivilege(List<String> names, Map<String, Set<Privilege>> definitions, Privilege privilege) {
-        return names.stream().anyMatch(name -> definitions.getOrDefault(name, Set.of()).contains(privilege));
+    private static boolean includesPrivilege(
+            List<String> names, Map<String, Set<Privilege>> definitions, Privilege privilege) {
+        return names.stream()
+                .anyMatch(name -> definitions.getOrDefault(name, Set.of()).contains(privilege));
     }
 
     private static List<String> validatePrivileges(List<String> names, Map<String, Set<Privilege>> definitions) {
         for (String name : names) {
             if (!definitions.containsKey(name)) {
-                throw StoreException.ofIllegalArgument("privilege [" + name + "] is not supported; expected one of " + new TreeSet<>(definitions.keySet()));
+                throw StoreException.ofIllegalArgument("privilege [" + name + "] is not supported; expected one of "
+                        + new TreeSet<>(definitions.keySet()));
             }
         }
         return names;

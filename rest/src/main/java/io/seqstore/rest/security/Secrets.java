@@ -1,13 +1,15 @@
 package io.seqstore.rest.security;
 
-import javax.crypto.spec.PBEKeySpec;
-import javax.crypto.SecretKeyFactory;
-import java.util.Base64;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.security.GeneralSecurityException;
-import java.util.HexFormat;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Base64;
+import java.util.HexFormat;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+
 /** Generates and hashes credentials. A generated secret has 192 random bits, so unlike a password it needs no slow hash. */
 public final class Secrets {
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -44,14 +46,18 @@ public final class Secrets {
 
     static boolean matchesPassword(String password, String storedHash) {
         String[] fields = storedHash.split(":");
-        return MessageDigest.isEqual(hashPassword(password, Integer.parseInt(fields[1]), fields[2]).getBytes(UTF_8), storedHash.getBytes(UTF_8));
+        return MessageDigest.isEqual(
+                hashPassword(password, Integer.parseInt(fields[1]), fields[2]).getBytes(UTF_8),
+                storedHash.getBytes(UTF_8));
     }
 
     private static String hashPassword(String password, int iterationCount, String salt) {
         try {
             byte[] key = SecretKeyFactory.getInstance(PASSWORD_ALGORITHM)
-                    .generateSecret(new PBEKeySpec(password.toCharArray(), salt.getBytes(UTF_8), iterationCount, 256)).getEncoded();
-            return PASSWORD_ALGORITHM + ":" + iterationCount + ":" + salt + ":" + HexFormat.of().formatHex(key);
+                    .generateSecret(new PBEKeySpec(password.toCharArray(), salt.getBytes(UTF_8), iterationCount, 256))
+                    .getEncoded();
+            return PASSWORD_ALGORITHM + ":" + iterationCount + ":" + salt + ":"
+                    + HexFormat.of().formatHex(key);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

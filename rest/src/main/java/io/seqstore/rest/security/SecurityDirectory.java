@@ -1,17 +1,17 @@
 package io.seqstore.rest.security;
 
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import java.io.File;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Path;
-import io.seqstore.transport.TransportTls;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.seqstore.transport.TransportTls;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 
 /** The files that secure one node, as {@code seqstore security init} writes them. */
 public record SecurityDirectory(Path path) {
@@ -26,7 +26,8 @@ public record SecurityDirectory(Path path) {
     /** Returns the first certificate of a PEM file, which must be valid now. */
     public static X509Certificate readCertificate(Path file) throws IOException {
         try (InputStream input = Files.newInputStream(file)) {
-            X509Certificate certificate = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+            X509Certificate certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
             certificate.checkValidity();
             return certificate;
         } catch (GeneralSecurityException e) {
@@ -41,9 +42,17 @@ public record SecurityDirectory(Path path) {
     TransportTls createTransportTls() throws IOException {
         File authority = resolveFile(CA_CERTIFICATE);
         return new TransportTls(
-                createServerBuilder().trustManager(authority).clientAuth(ClientAuth.REQUIRE).protocols(TRANSPORT_PROTOCOL).build(),
-                SslContextBuilder.forClient().keyManager(resolveFile(NODE_CERTIFICATE), resolveFile(NODE_KEY)).trustManager(authority)
-                        .endpointIdentificationAlgorithm("HTTPS").protocols(TRANSPORT_PROTOCOL).build());
+                createServerBuilder()
+                        .trustManager(authority)
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .protocols(TRANSPORT_PROTOCOL)
+                        .build(),
+                SslContextBuilder.forClient()
+                        .keyManager(resolveFile(NODE_CERTIFICATE), resolveFile(NODE_KEY))
+                        .trustManager(authority)
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .protocols(TRANSPORT_PROTOCOL)
+                        .build());
     }
 
     String readAdminHash() throws IOException {

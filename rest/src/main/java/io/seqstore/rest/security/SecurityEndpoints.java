@@ -1,36 +1,38 @@
 package io.seqstore.rest.security;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Base64;
-import java.util.function.BiFunction;
-import java.util.Collection;
-import io.seqstore.node.catalog.EntryType;
-import io.seqstore.common.FaultPoints;
-import java.util.function.Function;
-import io.seqstore.common.Json;
-import io.seqstore.rest.http.JsonFields;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import io.seqstore.rest.http.Privilege;
-import io.seqstore.common.settings.Quantities;
-import io.seqstore.rest.http.RestRequest;
-import io.seqstore.rest.http.RestResponse;
-import io.seqstore.rest.http.Router;
-import io.seqstore.common.StoreException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
-import java.util.function.UnaryOperator;
 import static io.seqstore.rest.security.SecurityEntries.API_KEYS;
 import static io.seqstore.rest.security.SecurityEntries.ROLES;
 import static io.seqstore.rest.security.SecurityEntries.USERS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.settings.Quantities;
+import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.rest.http.JsonFields;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
 import io.seqstore.rest.security.SecurityEntries.ApiKey;
 import io.seqstore.rest.security.SecurityEntries.User;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** The {@code /_security} API: users, roles and API keys. */
 public final class SecurityEndpoints {
@@ -48,26 +50,45 @@ public final class SecurityEndpoints {
     }
 
     public void register(Router router) {
-        router.addRoute(Privilege.AUTHENTICATED, "GET", "/_security/_authenticate").handleBlocking(request -> {
-            Caller caller = getCaller(request);
-            return RestResponse.ofJson(renderUser(caller.name(), caller.roles().keySet()));
-        });
+        router.addRoute(Privilege.AUTHENTICATED, "GET", "/_security/_authenticate")
+                .handleBlocking(request -> {
+                    Caller caller = getCaller(request);
+                    return RestResponse.ofJson(
+                            renderUser(caller.name(), caller.roles().keySet()));
+                });
         addRoute(router, "PUT,POST", this::putUser, USER_PATH);
-        addRoute(router, "GET", request -> listEntries(request, USERS, (name, user) -> renderUser(name, user.roles())), USER_PATH, "/_security/user");
-        addRoute(router, "DELETE", request -> deleteEntry(USERS, parseName(request, SecurityDirectory.ADMIN_USER_NAME)), USER_PATH);
+        addRoute(
+                router,
+                "GET",
+                request -> listEntries(request, USERS, (name, user) -> renderUser(name, user.roles())),
+                USER_PATH,
+                "/_security/user");
+        addRoute(
+                router,
+                "DELETE",
+                request -> deleteEntry(USERS, parseName(request, SecurityDirectory.ADMIN_USER_NAME)),
+                USER_PATH);
         addRoute(router, "PUT,POST", this::putRole, ROLE_PATH);
-        addRoute(router, "GET", request -> listEntries(request, ROLES, (name, role) -> Json.MAPPER.valueToTree(role)), ROLE_PATH, "/_security/role");
+        addRoute(
+                router,
+                "GET",
+                request -> listEntries(request, ROLES, (name, role) -> Json.MAPPER.valueToTree(role)),
+                ROLE_PATH,
+                "/_security/role");
         addRoute(router, "DELETE", request -> deleteEntry(ROLES, parseName(request, Role.SUPERUSER_NAME)), ROLE_PATH);
         addRoute(router, "PUT,POST", this::createApiKey, API_KEY_PATH);
         addRoute(router, "GET", request -> listApiKeys(), API_KEY_PATH);
         addRoute(router, "DELETE", this::invalidateApiKeys, API_KEY_PATH);
     }
 
-    private static void addRoute(Router router, String methods, Function<RestRequest, RestResponse> handler, String... paths) {
-        router.addRoute(Privilege.CLUSTER_ADMIN, methods, paths).acceptParameters("refresh").handleBlocking(request -> {
-            getCaller(request).authorizeCredentialManagement();
-            return handler.apply(request);
-        });
+    private static void addRoute(
+            Router router, String methods, Function<RestRequest, RestResponse> handler, String... paths) {
+        router.addRoute(Privilege.CLUSTER_ADMIN, methods, paths)
+                .acceptParameters("refresh")
+                .handleBlocking(request -> {
+                    getCaller(request).authorizeCredentialManagement();
+                    return handler.apply(request);
+                });
     }
 
     private RestResponse putUser(RestRequest request) {
@@ -76,12 +97,20 @@ public final class SecurityEndpoints {
         JsonFields fields = new JsonFields(body, "user", "password", "roles");
         String password = fields.findString("password");
         if (password != null && (password.length() < MIN_PASSWORD_LENGTH || password.length() > MAX_PASSWORD_LENGTH)) {
-            throw StoreException.ofIllegalArgument("[password] must have " + MIN_PASSWORD_LENGTH + " to " + MAX_PASSWORD_LENGTH + " characters");
+            throw StoreException.ofIllegalArgument(
+                    "[password] must have " + MIN_PASSWORD_LENGTH + " to " + MAX_PASSWORD_LENGTH + " characters");
         }
         Optional<String> newHash = Optional.ofNullable(password).map(Secrets::hashPassword);
-        boolean existed = updateEntry(USERS, name, existing -> Optional.of(new User(
-                newHash.or(() -> existing.map(User::passwordHash)).orElseThrow(() -> StoreException.ofIllegalArgument("new user [" + name + "] requires [password]")),
-                body.has("roles") ? fields.getStrings("roles") : existing.map(User::roles).orElse(List.of()))));
+        boolean existed = updateEntry(
+                USERS,
+                name,
+                existing -> Optional.of(new User(
+                        newHash.or(() -> existing.map(User::passwordHash))
+                                .orElseThrow(() -> StoreException.ofIllegalArgument(
+                                        "new user [" + name + "] requires [password]")),
+                        body.has("roles")
+                                ? fields.getStrings("roles")
+                                : existing.map(User::roles).orElse(List.of()))));
         return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("created", !existed));
     }
 
@@ -99,15 +128,23 @@ public final class SecurityEndpoints {
         Map<String, Role> roles = new LinkedHashMap<>();
         body.path("role_descriptors").forEachEntry((name, descriptor) -> roles.put(name, Role.parseRole(descriptor)));
         if (roles.isEmpty()) {
-            throw StoreException.ofIllegalArgument("[role_descriptors] requires at least one role; a key does not inherit its creator's privileges");
+            throw StoreException.ofIllegalArgument(
+                    "[role_descriptors] requires at least one role; a key does not inherit its creator's privileges");
         }
         long nowMillis = FaultPoints.getWallClockMillis();
         String expiration = fields.findString("expiration");
         String id = UUID.randomUUID().toString();
         String secret = Secrets.generateSecret();
-        ApiKey key = new ApiKey(fields.getString("name"), Secrets.hashSecret(secret), nowMillis, expiration == null ? null : parseExpiration(expiration, nowMillis), roles);
+        ApiKey key = new ApiKey(
+                fields.getString("name"),
+                Secrets.hashSecret(secret),
+                nowMillis,
+                expiration == null ? null : parseExpiration(expiration, nowMillis),
+                roles);
         updateEntry(API_KEYS, id, existing -> Optional.of(key));
-        return RestResponse.ofJson(renderApiKey(id, key).put("api_key", secret).put("encoded", Base64.getEncoder().encodeToString((id + ":" + secret).getBytes(UTF_8))));
+        return RestResponse.ofJson(renderApiKey(id, key)
+                .put("api_key", secret)
+                .put("encoded", Base64.getEncoder().encodeToString((id + ":" + secret).getBytes(UTF_8))));
     }
 
     private static long parseExpiration(String expiration, long nowMillis) {
@@ -121,8 +158,11 @@ public final class SecurityEndpoints {
     private RestResponse listApiKeys() {
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode keys = response.putArray("api_keys");
-        API_KEYS.getValues(metadataAccess.fetchReadMetadata().join()).forEach((id, key) -> keys.add(
-                renderApiKey(id, key).put("creation", key.creationMillis()).put("invalidated", false).putPOJO("role_descriptors", key.roles())));
+        API_KEYS.getValues(metadataAccess.fetchReadMetadata().join())
+                .forEach((id, key) -> keys.add(renderApiKey(id, key)
+                        .put("creation", key.creationMillis())
+                        .put("invalidated", false)
+                        .putPOJO("role_descriptors", key.roles())));
         return RestResponse.ofJson(response);
     }
 
@@ -137,14 +177,19 @@ public final class SecurityEndpoints {
         response.putArray("previously_invalidated_api_keys");
         metadataAccess.commitChanges(metadata -> {
             Map<String, ApiKey> keys = API_KEYS.getValues(metadata);
-            keys.entrySet().removeIf(entry -> !ids.contains(entry.getKey()) && !entry.getValue().name().equals(name));
+            keys.entrySet()
+                    .removeIf(entry -> !ids.contains(entry.getKey())
+                            && !entry.getValue().name().equals(name));
             keys.keySet().forEach(response.putArray("invalidated_api_keys")::add);
-            return keys.keySet().stream().map(id -> API_KEYS.createChange(metadata, id, null)).toList();
+            return keys.keySet().stream()
+                    .map(id -> API_KEYS.createChange(metadata, id, null))
+                    .toList();
         });
         return RestResponse.ofJson(response);
     }
 
-    private <T> RestResponse listEntries(RestRequest request, EntryType<T> type, BiFunction<String, T, JsonNode> renderer) {
+    private <T> RestResponse listEntries(
+            RestRequest request, EntryType<T> type, BiFunction<String, T, JsonNode> renderer) {
         List<String> names = request.getListParameter("name");
         ObjectNode response = Json.MAPPER.createObjectNode();
         type.getValues(metadataAccess.fetchReadMetadata().join()).forEach((name, value) -> {
@@ -157,7 +202,8 @@ public final class SecurityEndpoints {
 
     private <T> RestResponse deleteEntry(EntryType<T> type, String name) {
         boolean existed = updateEntry(type, name, existing -> Optional.empty());
-        return RestResponse.ofJson(existed ? 200 : 404, Json.MAPPER.createObjectNode().put("found", existed));
+        return RestResponse.ofJson(
+                existed ? 200 : 404, Json.MAPPER.createObjectNode().put("found", existed));
     }
 
     /** Returns whether the entry existed. */
@@ -167,7 +213,9 @@ public final class SecurityEndpoints {
             Optional<T> existing = Optional.ofNullable(type.findValue(metadata, name));
             Optional<T> updated = update.apply(existing);
             existed.set(existing.isPresent());
-            return updated.equals(existing) ? List.of() : List.of(type.createChange(metadata, name, updated.orElse(null)));
+            return updated.equals(existing)
+                    ? List.of()
+                    : List.of(type.createChange(metadata, name, updated.orElse(null)));
         });
         return existed.get();
     }

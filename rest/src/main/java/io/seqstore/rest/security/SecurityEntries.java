@@ -5,6 +5,7 @@ import io.seqstore.node.catalog.EntryType;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** The users, roles and API keys in the cluster metadata. */
 final class SecurityEntries {
     static final EntryType<User> USERS = new EntryType<>("security_user", User.class);
@@ -13,7 +14,12 @@ final class SecurityEntries {
 
     record User(String passwordHash, List<String> roles) {}
 
-    record ApiKey(String name, String secretHash, long creationMillis, @Nullable Long expirationMillis, Map<String, Role> roles) {}
+    record ApiKey(
+            String name,
+            String secretHash,
+            long creationMillis,
+            @Nullable Long expirationMillis,
+            Map<String, Role> roles) {}
 
     private SecurityEntries() {}
 

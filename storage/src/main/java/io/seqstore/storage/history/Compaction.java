@@ -53,18 +53,21 @@ public final class Compaction {
     public static void findDroppable(FileSet files, long fromSeqNo, long toSeqNo, LongConsumer consumer)
             throws IOException {
         files.visitBatches(fromSeqNo, toSeqNo, (segment, location) -> {
-            Batch batch = segment.readMetadata(location);
-            int endIndex = batch.isAppendOnly() ? 0 : batch.findCeilingIndex(toSeqNo + 1);
-            for (int index = batch.findCeilingIndex(fromSeqNo); index < endIndex; index++) {
-                if (batch.getPreviousSeqNo(index) >= 0) {
-                    consumer.accept(batch.getPreviousSeqNo(index));
-                }
-                if (batch.getType(index) == OperationType.DELETE) {
-                    consumer.accept(batch.getSeqNo(index));
-                }
-            }
+            findDroppable(segment.readMetadata(location), fromSeqNo, toSeqNo, consumer);
             return true;
         });
+    }
+
+    public static void findDroppable(Batch batch, long fromSeqNo, long toSeqNo, LongConsumer consumer) {
+        int endIndex = batch.isAppendOnly() ? 0 : batch.findCeilingIndex(toSeqNo + 1);
+        for (int index = batch.findCeilingIndex(fromSeqNo); index < endIndex; index++) {
+            if (batch.getPreviousSeqNo(index) >= 0) {
+                consumer.accept(batch.getPreviousSeqNo(index));
+            }
+            if (batch.getType(index) == OperationType.DELETE) {
+                consumer.accept(batch.getSeqNo(index));
+            }
+        }
     }
 
     /** Writes and syncs the new files. Returns false, having written nothing, if no operation can be dropped. */

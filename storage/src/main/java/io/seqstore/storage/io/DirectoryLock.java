@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Excludes other processes from a data directory. The operating system releases it when the process ends. */
 public final class DirectoryLock implements Closeable {
@@ -23,6 +24,15 @@ public final class DirectoryLock implements Closeable {
 
     /** Creates {@code directory} if absent and locks it, or throws if it is in use. */
     public static DirectoryLock acquire(Path directory) throws IOException {
+        DirectoryLock lock = tryAcquire(directory);
+        if (lock == null) {
+            throw new IOException("path.data=" + directory + " is in use by another node");
+        }
+        return lock;
+    }
+
+    /** As {@link #acquire}, but returns null if the directory is in use. */
+    public static @Nullable DirectoryLock tryAcquire(Path directory) throws IOException {
         new LocalDisk().createDirectories(directory);
         Path path = directory.toRealPath().resolve("node.lock");
         synchronized (DirectoryLock.class) {
@@ -35,7 +45,7 @@ public final class DirectoryLock implements Closeable {
                 channel.close();
             }
         }
-        throw new IOException("path.data=" + directory + " is in use by another node");
+        return null;
     }
 
     @Override

@@ -19,7 +19,9 @@ public enum FileFormat {
     SEGMENT("SQSG"),
     SEGMENT_INDEX("SQSI"),
     ID_RUN("SQID"),
-    FILE_COPY("SQFC");
+    FILE_COPY("SQFC"),
+    SNAPSHOT("SQSN"),
+    SNAPSHOT_INCREMENT("SQIN");
 
     public static final int HEADER_BYTES = 8;
     private static final int VERSION = 1;

@@ -1,0 +1,100 @@
+package io.seqstore.node.snapshot;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexPlanner;
+import io.seqstore.node.catalog.RestoreBlock;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The metadata that a restore creates.
+ *
+ * @param targetNames the name of each index to restore, by its name in the snapshot
+ */
+public record RestorePlan(
+        Snapshot snapshot, Map<String, String> targetNames, boolean includeAliases, boolean includeGlobalState) {
+    public RestorePlan {
+        if (snapshot.outcome().state() != Snapshot.State.SUCCESS) {
+            throw createError("snapshot [" + snapshot.name() + "] has state="
+                    + snapshot.outcome().state());
+        }
+        if (new HashSet<>(targetNames.values()).size() < targetNames.size()) {
+            throw createError("several indices would get the same name: " + targetNames);
+        }
+    }
+
+    /** Returns the indices to restore, by target name. */
+    Map<String, Snapshot.Index> selectIndices() {
+        Map<String, Snapshot.Index> indices = new TreeMap<>();
+        for (Snapshot.Index index : snapshot.indices()) {
+            Optional.ofNullable(targetNames.get(index.name())).ifPresent(targetName -> indices.put(targetName, index));
+        }
+        return indices;
+    }
+
+    void addChanges(IndexPlanner planner) {
+        selectIndices().forEach((targetName, index) -> addIndex(planner, targetName, index));
+        snapshot.groups().forEach((name, group) -> addGroup(planner, name, group));
+        if (includeGlobalState) {
+            snapshot.globalEntries()
+                    .forEach((kind, entries) -> entries.forEach((name, json) -> planner.addChange(
+                            new MetadataChange.PutEntry(kind, name, json, MetadataEntry.ANY_VERSION))));
+        }
+    }
+
+    private void addIndex(IndexPlanner planner, String targetName, Snapshot.Index index) {
+        IndexMetadata existing = planner.getMetadata().findIndex(targetName);
+        String source = snapshot.uuid() + "/" + index.name();
+        if (existing != null && source.equals(RestoreBlock.findSource(existing))) {
+            return;
+        }
+        if (IndexNames.isInUse(planner.getMetadata(), targetName)) {
+            throw createError("[" + targetName
+                    + "] already exists; delete it, or restore with rename_pattern and rename_replacement");
+        }
+        Map<String, String> settings = new TreeMap<>(index.settings());
+        settings.put(RestoreBlock.SETTING_KEY, source);
+        if (!targetName.equals(index.name())) {
+            IndexNames.validateName(targetName, false);
+            settings.remove(IndexSettings.HIDDEN.key());
+        }
+        planner.addChange(
+                new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), targetName, MetadataEntry.ABSENT));
+        planner.addChange(new MetadataChange.CreateIndex(targetName, settings, index.mappingJson()));
+    }
+
+    /** A renamed index joins no group, where it would duplicate the documents of the original. */
+    private void addGroup(IndexPlanner planner, String name, IndexGroup group) {
+        List<IndexGroup.Member> members = new ArrayList<>(group.members());
+        members.removeIf(member -> !member.indexName().equals(targetNames.get(member.indexName())));
+        if (!group.isDataStream() && includeAliases) {
+            members.forEach(member -> planner.addAlias(name, member.indexName(), member.isWriteIndex()));
+        } else if (group.isDataStream() && !members.isEmpty()) {
+            IndexGroup existing = IndexGroup.ENTRIES.findValue(planner.getMetadata(), name);
+            if (existing != null) {
+                if (!existing.isDataStream()) {
+                    throw createError("an alias has the name of data stream [" + name + "]");
+                }
+                members.removeAll(existing.members());
+                members.addAll(existing.members());
+            }
+            planner.addChange(new MetadataChange.RequireIndexAbsent(name));
+            planner.addChange(
+                    IndexGroup.ENTRIES.createChange(planner.getMetadata(), name, new IndexGroup(true, members)));
+        }
+    }
+
+    private static StoreException createError(String reason) {
+        return new StoreException(400, "snapshot_restore_exception", reason);
+    }
+}

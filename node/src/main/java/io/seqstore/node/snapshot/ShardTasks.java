@@ -1,0 +1,151 @@
+package io.seqstore.node.snapshot;
+
+import io.seqstore.common.Json;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.read.ReadRouter;
+import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.node.shard.LocalCopy;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.node.write.WriteService;
+import io.seqstore.storage.History;
+import io.seqstore.transport.Lane;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Runs the snapshot or the restore of each shard on a node that holds a copy of it. */
+final class ShardTasks {
+    private static final int SNAPSHOT_MESSAGE = 140;
+    private static final int RESTORE_MESSAGE = 141;
+    private static final Duration TASK_TIMEOUT = Duration.ofHours(24);
+    private static final long LIVENESS_CHECK_MILLIS = 5000;
+    private static final int CONCURRENT_TASK_COUNT = 2;
+
+    /** Increments are reused until they total this multiple of the copy's size; the excess is superseded versions. */
+    private static final int MAX_SIZE_RATIO = 2;
+
+    /** Below this size the ratio means little, because small batches are compressed only later, in a segment. */
+    private static final long MIN_REPLACED_BYTES = 16 << 20;
+
+    /** @param shard what to restore, or what an earlier snapshot holds */
+    private record Task(String location, ShardId shardId, Snapshot.Shard shard) {}
+
+    private final Peers peers;
+    private final LocalCopies copies;
+    private final List<Path> allowedRoots;
+
+    /** Its queue holds at most one task per local copy and running request. */
+    private final Executor executor = Executors.newFixedThreadPool(
+            CONCURRENT_TASK_COUNT,
+            Thread.ofPlatform().name("snapshot-", 0).daemon().factory());
+
+    ShardTasks(Peers peers, LocalCopies copies, WriteService writeService, List<Path> allowedRoots) {
+        this.peers = peers;
+        this.copies = copies;
+        this.allowedRoots = allowedRoots;
+        registerHandler(SNAPSHOT_MESSAGE, task -> () -> writeIncrement(task));
+        registerHandler(RESTORE_MESSAGE, task -> () -> {
+            new ShardRestore(peers, writeService, task.shardId)
+                    .restoreDocuments(Repository.open(allowedRoots, task.location), task.shard);
+            return task.shard;
+        });
+    }
+
+    /** Extends {@code previous} to cover every write acknowledged before this call. */
+    CompletableFuture<Snapshot.Shard> snapshotShard(Repository repository, ShardId shardId, Snapshot.Shard previous) {
+        return sendTask(SNAPSHOT_MESSAGE, new Task(repository.getLocation(), shardId, previous));
+    }
+
+    CompletableFuture<Snapshot.Shard> restoreShard(Repository repository, ShardId shardId, Snapshot.Shard shard) {
+        return sendTask(RESTORE_MESSAGE, new Task(repository.getLocation(), shardId, shard));
+    }
+
+    /** Both tasks can be repeated. The router's retry period may be over when a long task fails, so it gets a second one. */
+    private CompletableFuture<Snapshot.Shard> sendTask(int messageType, Task task) {
+        Supplier<CompletableFuture<WireReader>> attempt =
+                () -> new ReadRouter(peers).routeRead(task.shardId, null, nodeName -> {
+                    CompletableFuture<WireReader> response =
+                            peers.sendRequest(nodeName, Lane.SEARCH, messageType, encodeJson(task), TASK_TIMEOUT);
+                    failIfNodeLeaves(response, nodeName);
+                    return response;
+                });
+        return attempt.get()
+                .exceptionallyCompose(failure -> StoreException.from(failure).getStatus() == 503
+                        ? attempt.get()
+                        : CompletableFuture.failedFuture(failure))
+                .thenApply(response -> decodeJson(response, Snapshot.Shard.class));
+    }
+
+    private void failIfNodeLeaves(CompletableFuture<?> response, String nodeName) {
+        CompletableFuture.delayedExecutor(LIVENESS_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+                .execute(() -> {
+                    NodeMetadata node = peers.getMetadata().findNode(nodeName);
+                    if (node == null || !node.isReachable()) {
+                        response.completeExceptionally(
+                                StoreException.ofUnavailableShard("node [" + nodeName + "] left the cluster"));
+                    } else if (!response.isDone()) {
+                        failIfNodeLeaves(response, nodeName);
+                    }
+                });
+    }
+
+    private void registerHandler(int messageType, Function<Task, Callable<Snapshot.Shard>> handler) {
+        peers.registerHandler(messageType, request -> {
+            Task task = decodeJson(request, Task.class);
+            return copies.passReadBarrier(task.shardId)
+                    .thenApplyAsync(seqNo -> encodeJson(SnapshotService.callRepository(handler.apply(task))), executor);
+        });
+    }
+
+    private Snapshot.Shard writeIncrement(Task task) throws IOException {
+        Repository repository = Repository.open(allowedRoots, task.location);
+        LocalCopy copy = copies.getCopy(task.shardId);
+        History history = copy.history();
+        try (var _ = history.acquireLease(Operation.NO_SEQ_NO)) {
+            // The copy may have been replaced while the task was queued.
+            copies.passReadBarrier(task.shardId).join();
+            long unreplayableSeqNo = history.getUnreplayableSeqNo();
+            long checkpoint = history.getStableCheckpoint();
+            boolean reusable = task.shard.historyId() == copy.historyId()
+                    && task.shard.computeCheckpoint() >= unreplayableSeqNo
+                    && task.shard.computeSizeBytes()
+                            <= Math.max(
+                                    MIN_REPLACED_BYTES,
+                                    MAX_SIZE_RATIO
+                                            * copy.store().getStatistics().sizeBytes())
+                    && repository.containsFiles(task.shard);
+            Snapshot.Shard base = reusable ? task.shard : Snapshot.Shard.EMPTY;
+            List<Snapshot.Increment> increments = new ArrayList<>(base.increments());
+            if (checkpoint > base.computeCheckpoint()) {
+                increments.add(IncrementFile.writeRange(repository, history, base.computeCheckpoint() + 1, checkpoint));
+            }
+            if (!copy.equals(copies.findCopy(task.shardId)) || history.getUnreplayableSeqNo() != unreplayableSeqNo) {
+                throw StoreException.ofUnavailableShard(
+                        "the copy of shard " + task.shardId + " was replaced during its snapshot");
+            }
+            return new Snapshot.Shard(copy.historyId(), increments);
+        }
+    }
+
+    private static WireWriter encodeJson(Object value) {
+        return new WireWriter().writeString(Json.MAPPER.valueToTree(value).toString());
+    }
+
+    private static <T> T decodeJson(WireReader reader, Class<T> type) {
+        return SnapshotService.callRepository(() -> Json.MAPPER.readValue(reader.readString(), type));
+    }
+}

@@ -1,0 +1,78 @@
+package io.seqstore.node.snapshot;
+
+import io.seqstore.common.FaultPoints;
+import io.seqstore.node.catalog.IndexGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The description of a snapshot, as stored in its repository.
+ *
+ * @param groups the aliases and data streams of the cluster
+ * @param globalEntries templates and lifecycle policies, as JSON by kind and name
+ */
+public record Snapshot(
+        String name,
+        String uuid,
+        String clusterUuid,
+        long startMillis,
+        Outcome outcome,
+        List<Index> indices,
+        Map<String, IndexGroup> groups,
+        Map<String, Map<String, String>> globalEntries) {
+
+    /** Only a successful snapshot can be restored. */
+    public enum State {
+        IN_PROGRESS,
+        SUCCESS,
+        FAILED
+    }
+
+    /** @param addedBytes the size of the increments that this snapshot wrote */
+    public record Outcome(
+            State state,
+            long endMillis,
+            long addedBytes,
+            @Nullable String reason) {}
+
+    /** {@code shards} is in shard order, and empty unless the snapshot succeeded. */
+    public record Index(
+            String name, long indexId, Map<String, String> settings, String mappingJson, List<Shard> shards) {
+        Index withShards(List<Shard> newShards) {
+            return new Index(name, indexId, settings, mappingJson, newShards);
+        }
+    }
+
+    /** The history of a shard, as increments with adjacent ranges that start at 0. */
+    public record Shard(long historyId, List<Increment> increments) {
+        static final Shard EMPTY = new Shard(0, List.of());
+
+        long computeCheckpoint() {
+            return increments.isEmpty() ? -1 : increments.getLast().toSeqNo;
+        }
+
+        long computeSizeBytes() {
+            return increments.stream().mapToLong(Increment::sizeBytes).sum();
+        }
+    }
+
+    /** One immutable file with the operations of an inclusive range. Several snapshots may refer to it. */
+    public record Increment(UUID fileId, long fromSeqNo, long toSeqNo, long sizeBytes, long digest) {}
+
+    public List<Increment> listIncrements() {
+        return indices.stream()
+                .flatMap(index -> index.shards.stream())
+                .flatMap(shard -> shard.increments.stream())
+                .toList();
+    }
+
+    Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {
+        return new Snapshot(name, uuid, clusterUuid, startMillis, newOutcome, newIndices, groups, globalEntries);
+    }
+
+    Snapshot withFailure(String reason) {
+        return withOutcome(new Outcome(State.FAILED, FaultPoints.getWallClockMillis(), 0, reason), indices);
+    }
+}

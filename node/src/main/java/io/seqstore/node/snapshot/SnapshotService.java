@@ -1,0 +1,260 @@
+package io.seqstore.node.snapshot;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.settings.Setting;
+import io.seqstore.node.Node;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.RestoreBlock;
+import io.seqstore.node.catalog.Templates;
+import io.seqstore.node.shard.Futures;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.storage.io.DirectoryLock;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers repositories, and coordinates snapshots and restores. Its methods block until the background work has started. */
+public final class SnapshotService {
+    /** The directories within which repositories may lie. */
+    public static final Setting<List<Path>> ALLOWED_ROOTS = Setting.ofList(
+            "path.repo", "", text -> Path.of(text).toAbsolutePath().normalize());
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
+    private static final EntryType<String> LOCATIONS = new EntryType<>("snapshot_repository", String.class);
+    private static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES =
+            List.of(Templates.COMPOSABLE, Templates.COMPONENTS, Templates.LEGACY, LifecyclePolicy.ENTRIES);
+
+    private final Catalog catalog;
+    private final MetadataAccess metadataAccess;
+    private final List<Path> allowedRoots;
+    private final ShardTasks tasks;
+
+    public SnapshotService(Node node, Catalog catalog) {
+        this.catalog = catalog;
+        metadataAccess = catalog.getMetadataAccess();
+        allowedRoots = node.getSettings().get(ALLOWED_ROOTS);
+        tasks = new ShardTasks(
+                new Peers(node.getName(), node.getTransport(), node::getMetadata),
+                node.getLocalCopies(),
+                node.getWriteService(),
+                allowedRoots);
+    }
+
+    /** Runs {@code action}, reporting an I/O failure as a repository error. */
+    public static <T> T callRepository(Callable<T> action) {
+        try {
+            return action.call();
+        } catch (IOException e) {
+            throw new StoreException(500, "repository_exception", e.toString(), e);
+        } catch (Exception e) {
+            throw StoreException.from(e);
+        }
+    }
+
+    public void registerRepository(String name, String location) {
+        Repository.validateName(name);
+        Repository.open(allowedRoots, location);
+        metadataAccess.commitChanges(metadata -> List.of(LOCATIONS.createChange(metadata, name, location)));
+    }
+
+    /** Leaves the files of the repository as they are. */
+    public void unregisterRepository(String name) {
+        fetchLocation(name);
+        metadataAccess.commitChanges(metadata -> List.of(LOCATIONS.createChange(metadata, name, null)));
+    }
+
+    public Map<String, String> fetchLocations() {
+        return LOCATIONS.getValues(metadataAccess.fetchReadMetadata().join());
+    }
+
+    private String fetchLocation(String repositoryName) {
+        return Optional.ofNullable(fetchLocations().get(repositoryName))
+                .orElseThrow(() -> createMissingError(repositoryName));
+    }
+
+    public static StoreException createMissingError(String repositoryName) {
+        return new StoreException(
+                404, "repository_missing_exception", "repository [" + repositoryName + "] is missing");
+    }
+
+    public Repository openRepository(String name) {
+        return Repository.open(allowedRoots, fetchLocation(name));
+    }
+
+    /** Starts a snapshot of the indices that {@code indexSelector} chooses from current metadata. */
+    public CompletableFuture<Snapshot> startSnapshot(
+            Repository repository,
+            String name,
+            Function<ClusterMetadata, List<IndexMetadata>> indexSelector,
+            boolean includeGlobalState)
+            throws IOException {
+        ClusterMetadata metadata = metadataAccess.fetchReadMetadata().join();
+        Snapshot started = describeSnapshot(
+                Repository.validateName(name), metadata, indexSelector.apply(metadata), includeGlobalState);
+        DirectoryLock lock = repository.acquireLock();
+        try {
+            List<Snapshot> earlierSnapshots = repository.failAbandonedSnapshots();
+            if (earlierSnapshots.stream().anyMatch(snapshot -> snapshot.name().equals(name))) {
+                throw new StoreException(
+                        400, "snapshot_name_already_in_use_exception", "snapshot [" + name + "] already exists");
+            }
+            repository.writeSnapshot(started);
+            return runInBackground("snapshot [" + name + "]", () -> {
+                try (lock) {
+                    return completeSnapshot(repository, started, earlierSnapshots);
+                }
+            });
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** Creates the indices of {@code plan}, or resumes their restore, and starts to fill them. Each opens once it is complete. */
+    public CompletableFuture<?> startRestore(Repository repository, RestorePlan plan) {
+        ClusterMetadata metadata = catalog.commitPlan(plan::addChanges);
+        return Futures.collectResults(
+                plan.selectIndices().entrySet(),
+                entry -> runInBackground(
+                        "restore of index [" + entry.getKey() + "] from snapshot ["
+                                + plan.snapshot().name() + "]",
+                        () -> restoreIndex(repository, entry.getValue(), metadata.getIndex(entry.getKey()))));
+    }
+
+    private ClusterMetadata restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
+        catalog.waitForActiveShards(target.name(), target.settings().getMinInSyncCopies(), Duration.ofMinutes(1));
+        Futures.collectResults(
+                        target.getShardIds(),
+                        shardId -> tasks.restoreShard(
+                                repository, shardId, source.shards().get(shardId.shardNumber())))
+                .join();
+        return metadataAccess.commitChanges(metadata -> List.of(
+                new MetadataChange.UpdateSettings(target.indexId(), Map.of(), List.of(RestoreBlock.SETTING_KEY))));
+    }
+
+    private static Snapshot describeSnapshot(
+            String name, ClusterMetadata metadata, List<IndexMetadata> indices, boolean includeGlobalState) {
+        Map<String, Map<String, String>> globalEntries = new TreeMap<>();
+        if (includeGlobalState) {
+            GLOBAL_ENTRY_TYPES.forEach(type -> globalEntries.put(
+                    type.getKind(),
+                    metadata.getEntries(type.getKind()).stream()
+                            .collect(Collectors.toMap(MetadataEntry::name, MetadataEntry::json))));
+        }
+        return new Snapshot(
+                name,
+                UUID.randomUUID().toString(),
+                metadata.getClusterUuid(),
+                FaultPoints.getWallClockMillis(),
+                new Snapshot.Outcome(Snapshot.State.IN_PROGRESS, 0, 0, null),
+                indices.stream()
+                        .map(RestoreBlock::requireRestored)
+                        .map(index -> new Snapshot.Index(
+                                index.name(),
+                                index.indexId(),
+                                index.settings().getValues(),
+                                index.getMappingJson(),
+                                List.of()))
+                        .toList(),
+                IndexGroup.ENTRIES.getValues(metadata),
+                globalEntries);
+    }
+
+    private Snapshot completeSnapshot(Repository repository, Snapshot started, List<Snapshot> earlierSnapshots)
+            throws IOException {
+        Map<ShardId, Snapshot.Shard> previousShards = new HashMap<>();
+        earlierSnapshots.stream()
+                .filter(snapshot -> snapshot.clusterUuid().equals(started.clusterUuid()))
+                .flatMap(snapshot -> snapshot.indices().stream())
+                .forEach(index -> IntStream.range(0, index.shards().size())
+                        .forEach(number -> previousShards.put(
+                                new ShardId(index.indexId(), number),
+                                index.shards().get(number))));
+        LongAdder addedBytes = new LongAdder();
+        List<Snapshot.Index> indices;
+        try {
+            indices = Futures.collectResults(
+                            started.indices(),
+                            index -> Futures.collectResults(
+                                            metadataAccess
+                                                    .getMetadata()
+                                                    .getIndex(index.indexId())
+                                                    .getShardIds(),
+                                            shardId -> snapshotShard(
+                                                    repository,
+                                                    shardId,
+                                                    previousShards.getOrDefault(shardId, Snapshot.Shard.EMPTY),
+                                                    addedBytes))
+                                    .thenApply(index::withShards))
+                    .join();
+        } catch (RuntimeException e) {
+            repository.writeSnapshot(started.withFailure(StoreException.from(e).getReason()));
+            throw e;
+        }
+        Snapshot completed = started.withOutcome(
+                new Snapshot.Outcome(Snapshot.State.SUCCESS, FaultPoints.getWallClockMillis(), addedBytes.sum(), null),
+                indices);
+        repository.writeSnapshot(completed);
+        return completed;
+    }
+
+    private CompletableFuture<Snapshot.Shard> snapshotShard(
+            Repository repository, ShardId shardId, Snapshot.Shard previous, LongAdder addedBytes) {
+        return tasks.snapshotShard(repository, shardId, previous)
+                .thenApplyAsync(
+                        shard -> {
+                            if (!repository.containsFiles(shard)) {
+                                throw new StoreException(
+                                        500,
+                                        "repository_verification_exception",
+                                        "location [" + repository.getLocation()
+                                                + "] is not the same shared directory on every node");
+                            }
+                            shard.increments().stream()
+                                    .filter(increment -> !previous.increments().contains(increment))
+                                    .forEach(increment -> addedBytes.add(increment.sizeBytes()));
+                            return shard;
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    private static <T> CompletableFuture<T> runInBackground(String description, Callable<T> action) {
+        LOGGER.info("{} started", description);
+        return CompletableFuture.supplyAsync(() -> callRepository(action), Thread::startVirtualThread)
+                .whenComplete((result, failure) -> {
+                    if (failure == null) {
+                        LOGGER.info("{} completed", description);
+                    } else {
+                        LOGGER.warn(
+                                "{} failed: {}",
+                                description,
+                                StoreException.from(failure).getReason());
+                    }
+                });
+    }
+}

@@ -1,0 +1,273 @@
+package io.seqstore.rest.snapshot;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.snapshot.Repository;
+import io.seqstore.node.snapshot.RestorePlan;
+import io.seqstore.node.snapshot.Snapshot;
+import io.seqstore.node.snapshot.SnapshotService;
+import io.seqstore.rest.http.JsonFields;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.RestResponse;
+import io.seqstore.rest.http.Router;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Repositories, snapshots and restores. */
+public final class SnapshotEndpoints {
+    private static final String REPOSITORY_PATH = "/_snapshot/{repository}";
+    private static final String SNAPSHOT_PATH = REPOSITORY_PATH + "/{snapshot}";
+    private static final String WAIT_PARAMETER = "wait_for_completion";
+    private static final String GLOBAL_STATE_FIELD = "include_global_state";
+
+    private final SnapshotService service;
+
+    private interface Handler {
+        RestResponse handleRequest(RestRequest request) throws IOException;
+    }
+
+    public SnapshotEndpoints(SnapshotService service) {
+        this.service = service;
+    }
+
+    public void register(Router router) {
+        addRoute(router, "PUT,POST", this::registerRepository, REPOSITORY_PATH);
+        addRoute(router, "GET", this::listRepositories, REPOSITORY_PATH);
+        addRoute(router, "GET", this::listRepositories, "/_snapshot");
+        addRoute(router, "DELETE", this::unregisterRepository, REPOSITORY_PATH);
+        addRoute(router, "PUT,POST", this::createSnapshot, SNAPSHOT_PATH, WAIT_PARAMETER);
+        addRoute(router, "GET", this::listSnapshots, SNAPSHOT_PATH);
+        addRoute(router, "DELETE", this::deleteSnapshot, SNAPSHOT_PATH);
+        addRoute(router, "POST", this::restoreSnapshot, SNAPSHOT_PATH + "/_restore", WAIT_PARAMETER);
+    }
+
+    private static void addRoute(Router router, String methods, Handler handler, String path, String... parameters) {
+        router.addRoute(methods.equals("GET") ? Privilege.CLUSTER_MONITOR : Privilege.CLUSTER_ADMIN, methods, path)
+                .acceptParameters("master_timeout")
+                .acceptParameters(parameters)
+                .handleBlocking(request -> SnapshotService.callRepository(() -> handler.handleRequest(request)));
+    }
+
+    private RestResponse registerRepository(RestRequest request) {
+        ObjectNode body = request.parseJsonBody();
+        String type = new JsonFields(body, "repository", "type", "settings").getString("type");
+        if (!type.equals("fs")) {
+            throw StoreException.ofIllegalArgument("repository type [" + type + "] is not supported; use [fs]");
+        }
+        service.registerRepository(
+                request.getRequiredParameter("repository"),
+                new JsonFields(body.path("settings"), "settings", "location", "compress").getString("location"));
+        return RestResponse.ofAcknowledged();
+    }
+
+    private RestResponse listRepositories(RestRequest request) {
+        Map<String, String> locations = service.fetchLocations();
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        for (String name : selectByName(
+                locations.keySet(),
+                List::of,
+                request.getParameter("repository", ""),
+                SnapshotService::createMissingError)) {
+            response.putObject(name).put("type", "fs").putObject("settings").put("location", locations.get(name));
+        }
+        return RestResponse.ofJson(response);
+    }
+
+    private RestResponse unregisterRepository(RestRequest request) {
+        service.unregisterRepository(request.getRequiredParameter("repository"));
+        return RestResponse.ofAcknowledged();
+    }
+
+    private RestResponse createSnapshot(RestRequest request) throws IOException {
+        JsonFields fields = new JsonFields(request.parseJsonBody(), "snapshot", "indices", GLOBAL_STATE_FIELD);
+        CompletableFuture<Snapshot> completion = service.startSnapshot(
+                openRepository(request),
+                IndexNames.resolveDateMath(request.getRequiredParameter("snapshot")),
+                metadata ->
+                        selectIndices(
+                                        metadata.getIndices().stream()
+                                                .map(IndexMetadata::name)
+                                                .toList(),
+                                        fields,
+                                        request)
+                                .stream()
+                                .map(metadata::getIndex)
+                                .toList(),
+                fields.getBoolean(GLOBAL_STATE_FIELD, true));
+        return respondToStart(request, () -> renderSnapshot(completion.join()));
+    }
+
+    private RestResponse listSnapshots(RestRequest request) throws IOException {
+        List<Snapshot> snapshots = selectByName(
+                openRepository(request).listSnapshots(),
+                snapshot -> List.of(snapshot.name()),
+                request.getRequiredParameter("snapshot"),
+                Repository::createMissingError);
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        response.putArray("snapshots")
+                .addAll(snapshots.stream()
+                        .map(SnapshotEndpoints::renderSnapshot)
+                        .toList());
+        return RestResponse.ofJson(response.put("total", snapshots.size()).put("remaining", 0));
+    }
+
+    private RestResponse deleteSnapshot(RestRequest request) throws IOException {
+        openRepository(request).deleteSnapshot(request.getRequiredParameter("snapshot"));
+        return RestResponse.ofAcknowledged();
+    }
+
+    private RestResponse restoreSnapshot(RestRequest request) throws IOException {
+        JsonFields fields = new JsonFields(
+                request.parseJsonBody(),
+                "restore",
+                "indices",
+                GLOBAL_STATE_FIELD,
+                "include_aliases",
+                "rename_pattern",
+                "rename_replacement");
+        Repository repository = openRepository(request);
+        Snapshot snapshot = repository.readSnapshot(request.getRequiredParameter("snapshot"));
+        Map<String, String> targetNames = new TreeMap<>();
+        for (String name : selectIndices(
+                snapshot.indices().stream().map(Snapshot.Index::name).toList(), fields, request)) {
+            String targetName = renameIndex(name, fields);
+            authorizeIndex(request, Privilege.ADMIN, targetName);
+            targetNames.put(name, targetName);
+        }
+        CompletableFuture<?> completion = service.startRestore(
+                repository,
+                new RestorePlan(
+                        snapshot,
+                        targetNames,
+                        fields.getBoolean("include_aliases", true),
+                        fields.getBoolean(GLOBAL_STATE_FIELD, false)));
+        return respondToStart(request, () -> {
+            completion.join();
+            return renderIndices(snapshot, targetNames);
+        });
+    }
+
+    private Repository openRepository(RestRequest request) {
+        // Parsed before any work starts, so that an invalid value has no effect.
+        request.getBooleanParameter(WAIT_PARAMETER, false);
+        return service.openRepository(request.getRequiredParameter("repository"));
+    }
+
+    private static String renameIndex(String name, JsonFields fields) {
+        if (fields.findString("rename_pattern") == null && fields.findString("rename_replacement") == null) {
+            return name;
+        }
+        if (fields.getBoolean("include_aliases", false)) {
+            throw StoreException.ofIllegalArgument("[include_aliases] is not supported with [rename_pattern]");
+        }
+        try {
+            return name.replaceAll(fields.getString("rename_pattern"), fields.getString("rename_replacement"));
+        } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+            throw StoreException.ofIllegalArgument(
+                    "invalid [rename_pattern] or [rename_replacement]: " + e.getMessage());
+        }
+    }
+
+    /** A backing index is selected by its own name or by that of its data stream. */
+    private static List<String> selectIndices(List<String> indexNames, JsonFields fields, RestRequest request) {
+        List<String> selected = selectByName(
+                indexNames,
+                name -> List.of(name, IndexNames.getResourceName(name)),
+                String.join(",", fields.getStrings("indices")),
+                StoreException::ofIndexNotFound);
+        selected.forEach(name -> authorizeIndex(request, Privilege.READ, name));
+        return selected;
+    }
+
+    /** Applies a comma-separated list of names, patterns and {@code -exclusions}. An empty list selects everything. */
+    private static <T> List<T> selectByName(
+            Collection<T> candidates,
+            Function<T, List<String>> namesFunction,
+            String expression,
+            Function<String, StoreException> missingError) {
+        Set<T> selected = new LinkedHashSet<>();
+        for (String element : (expression.isEmpty() || expression.equals("_all") ? "*" : expression).split(",")) {
+            boolean exclusion = element.startsWith("-");
+            String pattern = exclusion ? element.substring(1) : element;
+            List<T> matches = candidates.stream()
+                    .filter(candidate ->
+                            namesFunction.apply(candidate).stream().anyMatch(name -> Wildcards.matches(pattern, name)))
+                    .toList();
+            if (exclusion) {
+                matches.forEach(selected::remove);
+            } else if (matches.isEmpty() && !Wildcards.isPattern(pattern)) {
+                throw missingError.apply(pattern);
+            } else {
+                selected.addAll(matches);
+            }
+        }
+        return List.copyOf(selected);
+    }
+
+    private static void authorizeIndex(RestRequest request, Privilege privilege, String indexName) {
+        IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(privilege, name), indexName);
+    }
+
+    private static RestResponse respondToStart(RestRequest request, Supplier<ObjectNode> resultSupplier) {
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        return RestResponse.ofJson(
+                request.getBooleanParameter(WAIT_PARAMETER, false)
+                        ? response.set("snapshot", resultSupplier.get())
+                        : response.put("accepted", true));
+    }
+
+    private static ObjectNode renderSnapshot(Snapshot snapshot) {
+        Snapshot.Outcome outcome = snapshot.outcome();
+        ObjectNode rendered = renderIndices(
+                        snapshot,
+                        snapshot.indices().stream()
+                                .collect(Collectors.toMap(Snapshot.Index::name, Snapshot.Index::name)))
+                .put("uuid", snapshot.uuid())
+                .put("state", outcome.state().name())
+                .put(GLOBAL_STATE_FIELD, !snapshot.globalEntries().isEmpty())
+                .put("start_time", Instant.ofEpochMilli(snapshot.startMillis()).toString())
+                .put("start_time_in_millis", snapshot.startMillis())
+                .put("end_time_in_millis", outcome.endMillis())
+                .put("duration_in_millis", Math.max(0, outcome.endMillis() - snapshot.startMillis()))
+                .put(
+                        "size_in_bytes",
+                        snapshot.listIncrements().stream()
+                                .mapToLong(Snapshot.Increment::sizeBytes)
+                                .sum())
+                .put("incremental_size_in_bytes", outcome.addedBytes());
+        snapshot.indices().stream()
+                .map(index -> IndexNames.getResourceName(index.name()))
+                .filter(snapshot.groups()::containsKey)
+                .distinct()
+                .forEach(rendered.putArray("data_streams")::add);
+        rendered.putArray("failures");
+        return outcome.reason() == null ? rendered : rendered.put("reason", outcome.reason());
+    }
+
+    private static ObjectNode renderIndices(Snapshot snapshot, Map<String, String> displayNames) {
+        ObjectNode rendered = Json.MAPPER.createObjectNode().put("snapshot", snapshot.name());
+        displayNames.values().stream().sorted().forEach(rendered.putArray("indices")::add);
+        int shardCount = snapshot.indices().stream()
+                .filter(index -> displayNames.containsKey(index.name()))
+                .mapToInt(index -> index.shards().size())
+                .sum();
+        rendered.putObject("shards").put("total", shardCount).put("failed", 0).put("successful", shardCount);
+        return rendered;
+    }
+}

@@ -1,0 +1,2 @@
+/** The {@code /_snapshot} API. */
+package io.seqstore.rest.snapshot;

@@ -1,0 +1,124 @@
+"""Generates load and measures a running cluster through its REST API."""
+
+import argparse
+import json
+import os
+import statistics
+import time
+import urllib.request
+from collections import Counter
+from typing import Any
+
+from topology import list_nodes
+
+
+def request_json(options: argparse.Namespace, method: str, path: str, body: Any = None, timeout: float = 120) -> Any:
+    """Ask the last data node, which is outside the first rack."""
+    request = urllib.request.Request(
+        list_nodes(options, "data")[-1].url + path,
+        None if body is None else json.dumps(body).encode(),
+        {"Content-Type": "application/json"},
+        method=method,
+    )
+    with urllib.request.urlopen(request, timeout=timeout) as response:
+        return json.load(response)
+
+
+def find_health(options: argparse.Namespace) -> dict[str, Any] | None:
+    try:
+        return request_json(options, "GET", "/_cluster/health", timeout=5)
+    except OSError:
+        return None
+
+
+def wait_for_green(options: argparse.Namespace) -> None:
+    """Wait at most --seconds until every data node has joined and every copy is in sync."""
+    start = time.monotonic()
+    health = None
+    while time.monotonic() - start < options.seconds:
+        health = find_health(options)
+        if health and (health["status"], health["number_of_data_nodes"]) == ("green", len(list_nodes(options, "data"))):
+            print(f"green at epoch {time.time():.1f} with {health['active_shards']} copies")
+            return
+        time.sleep(0.2)
+    raise SystemExit(f"not green after {options.seconds} s: {health}")
+
+
+def create_shards(options: argparse.Namespace) -> None:
+    """Create --indices idle indices of --shards shards, and report the time until green."""
+    start = time.monotonic()
+    for index_number in range(options.indices):
+        request_json(options, "PUT", f"/idle-{index_number}", {"settings": {"number_of_shards": options.shards}})
+    wait_for_green(options)
+    print(f"created {options.indices * options.shards} shards in {time.monotonic() - start:.1f} s")
+
+
+def monitor_health(options: argparse.Namespace) -> None:
+    """Append the node count and the out-of-sync copies to health.csv twice a second, for --seconds."""
+    deadline = time.monotonic() + options.seconds
+    with open(options.output_directory / "health.csv", "a", buffering=1) as output:
+        while time.monotonic() < deadline:
+            if health := find_health(options):
+                out_of_sync = health["initializing_shards"] + health["unassigned_shards"]
+                row = round(time.time() * 1000), health["number_of_data_nodes"], out_of_sync, health["status"]
+                print(*row, sep=",", file=output)
+            time.sleep(0.5)
+
+
+def summarize_values(values: list[float]) -> dict[str, float]:
+    summary = {"median": statistics.median(values), "max": max(values), "sum": sum(values)}
+    return {name: round(value, 1) for name, value in summary.items()}
+
+
+def measure_usage(options: argparse.Namespace) -> None:
+    """Report CPU use over --seconds, and open files, by role."""
+    samples = []
+    for delay in (0, options.seconds):
+        time.sleep(delay)
+        nodes = request_json(options, "GET", "/_nodes/stats/process")["nodes"].values()
+        samples.append((time.monotonic(), {node["name"]: node["process"] for node in nodes}))
+    (start, before), (end, after) = samples
+    for role in ("controller", "data"):
+        names = [node.name for node in list_nodes(options, role) if node.name in before and node.name in after]
+        cpu_millis = [after[name]["cpu"]["total_in_millis"] - before[name]["cpu"]["total_in_millis"] for name in names]
+        usage = {
+            "nodes": len(names),
+            "percent_of_core": summarize_values([millis / 10 / (end - start) for millis in cpu_millis]),
+            "open_files": summarize_values([after[name]["open_file_descriptors"] for name in names]),
+        }
+        print(role, json.dumps(usage))
+
+
+def summarize_recoveries(options: argparse.Namespace) -> None:
+    """Sum the latest recoveries of the copies in the first rack, and of all other copies."""
+    columns = ("translog_ops_recovered", "ops_bytes", "bytes_recovered", "ops_rolled_back")
+    rows = request_json(options, "GET", f"/_cat/recovery?format=json&bytes=b&h=target_node,mode,{','.join(columns)}")
+    first_rack = {node.name for node in list_nodes(options) if node.rack == "rack-0"}
+    for label, in_first_rack in (("rack-0", True), ("other racks", False)):
+        selected = [row for row in rows if (row["target_node"] in first_rack) == in_first_rack]
+        totals = {column: sum(int(row[column]) for row in selected) for column in columns}
+        print(label, json.dumps(totals | {"modes": Counter(row["mode"] for row in selected)}))
+
+
+def generate_load(options: argparse.Namespace) -> None:
+    """Run "seqstore bench" with the remaining arguments, as generator --generator of --generators."""
+    nodes = list_nodes(options, "data")
+    urls = [node.url for node in nodes if not (options.skip_first_rack and node.rack == "rack-0")]
+    prefix = f"{options.name}-{options.generator}"
+    # The busiest generator, and so its index, has three times the rate of the least busy.
+    weights = [3 - 2 * number / max(1, options.generators - 1) for number in range(options.generators)]
+    command = [
+        options.seqstore,
+        "bench",
+        "--json",
+        "--shared-cluster",
+        "--keep-indices",
+        f"--url={','.join(urls[options.generator :: options.generators])}",
+        f"--index={prefix}",
+        f"--rate={options.total_rate * weights[options.generator] / sum(weights)}",
+        f"--timeline={options.output_directory / prefix}.timeline.csv",
+        *options.bench_arguments,
+    ]
+    with open(options.output_directory / f"{prefix}.bench.json", "w") as report:
+        os.dup2(report.fileno(), 1)
+    os.execv(options.seqstore, command)

@@ -2,17 +2,16 @@ package io.seqstore.node.catalog;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps clients from reading or writing an index until its restore is complete. */
 public final class RestoreBlock {
-    /** An index setting that names the snapshot and its index during a restore. */
-    public static final String SETTING_KEY = "index.restore.source";
 
     private RestoreBlock() {}
 
     public static @Nullable String findSource(IndexMetadata index) {
-        return index.settings().getValues().get(SETTING_KEY);
+        return index.settings().getValues().get(IndexSettings.RESTORE_SOURCE_KEY);
     }
 
     /** Returns {@code index}, or throws a status 503 error while it is being restored. */

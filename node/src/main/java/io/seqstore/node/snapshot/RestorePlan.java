@@ -63,7 +63,7 @@ public record RestorePlan(
                     + "] already exists; delete it, or restore with rename_pattern and rename_replacement");
         }
         Map<String, String> settings = new TreeMap<>(index.settings());
-        settings.put(RestoreBlock.SETTING_KEY, source);
+        settings.put(IndexSettings.RESTORE_SOURCE_KEY, source);
         if (!targetName.equals(index.name())) {
             IndexNames.validateName(targetName, false);
             settings.remove(IndexSettings.HIDDEN.key());

@@ -6,6 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.Setting;
@@ -153,8 +154,8 @@ public final class SnapshotService {
                         shardId -> tasks.restoreShard(
                                 repository, shardId, source.shards().get(shardId.shardNumber())))
                 .join();
-        return metadataAccess.commitChanges(metadata -> List.of(
-                new MetadataChange.UpdateSettings(target.indexId(), Map.of(), List.of(RestoreBlock.SETTING_KEY))));
+        return metadataAccess.commitChanges(metadata -> List.of(new MetadataChange.UpdateSettings(
+                target.indexId(), Map.of(), List.of(IndexSettings.RESTORE_SOURCE_KEY))));
     }
 
     private static Snapshot describeSnapshot(

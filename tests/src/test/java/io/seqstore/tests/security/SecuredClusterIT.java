@@ -1,0 +1,321 @@
+package io.seqstore.tests.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.rest.security.NodeSecurity;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sets up a cluster as {@code docs/security.md} describes. */
+class SecuredClusterIT {
+    private static final String DOCUMENT = "{\"message\": \"text\"}";
+
+    private static TestCluster cluster;
+    private static Path securityDirectory;
+    private static HttpClient httpClient;
+    private static String adminCredential;
+    private static JsonClient admin;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        securityDirectory = directory.resolve("security");
+        assertThat(runSecurityInit(securityDirectory, "node-1", "node-2")).isZero();
+        assertThat(runSecurityInit(securityDirectory, "node-3=127.0.0.1")).isZero();
+        cluster = TestCluster.builder(3)
+                .withSetting("security.directory", securityDirectory + "/{node}")
+                .create();
+        cluster.startNodes("node-1", "node-2", "node-3");
+        SSLContext context = ((JdkSslContext) SslContextBuilder.forClient()
+                        .trustManager(securityDirectory.resolve("ca.crt").toFile())
+                        .build())
+                .context();
+        httpClient = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(context)
+                .build();
+        adminCredential =
+                Files.readString(securityDirectory.resolve("admin.credential")).strip();
+        admin = connectUser("node-1", adminCredential);
+        waitForGreen();
+        admin.put("/logs-a/_doc/1?refresh=true", DOCUMENT).requireSuccess();
+        admin.put("/private/_doc/1?refresh=true", "{\"confidential\": \"confidential\"}")
+                .requireSuccess();
+        admin.put("/private/_alias/logs-alias", null).requireSuccess();
+        waitForGreen();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void refusesMissingAndWrongCredentials() {
+        JsonResponse anonymous = connect("node-1").get("/logs-a/_doc/1");
+        assertThat(anonymous.status()).isEqualTo(401);
+        assertThat(anonymous.headers().firstValue("WWW-Authenticate")).isPresent();
+        for (String header : List.of(
+                "Basic " + encodeBase64("admin:wrong"),
+                "Basic " + encodeBase64("nobody:"),
+                "ApiKey " + encodeBase64(adminCredential),
+                "Basic !",
+                "Bearer abcd")) {
+            assertThat(connect("node-1")
+                            .withHeader("Authorization", header)
+                            .get("/")
+                            .status())
+                    .as(header)
+                    .isEqualTo(401);
+        }
+        assertThatThrownBy(() -> new JsonClient(
+                                "http://127.0.0.1:" + cluster.getNode("node-1").httpPort())
+                        .get("/"))
+                .hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void readerSeesOnlyItsIndices() {
+        admin.put(
+                        "/_security/role/log-reader",
+                        "{\"indices\": [{\"names\": [\"logs-*\"], \"privileges\": [\"read\"]}]}")
+                .requireSuccess();
+        admin.put("/_security/user/reader", "{\"password\": \"pässword:1\", \"roles\": [\"log-reader\"]}")
+                .requireSuccess();
+        JsonClient reader = connectUser("node-1", "reader:pässword:1");
+
+        assertThat(reader.get("/logs-a/_doc/1").status()).isEqualTo(200);
+        assertThat(reader.get("/_count").requireSuccess().path("count").asInt()).isEqualTo(1);
+        for (String path : List.of(
+                "/private/_doc/1",
+                "/private/_search",
+                "/logs-alias/_doc/1",
+                "/private/_operations?shard=0",
+                "/_security/user",
+                "/_snapshot")) {
+            assertThat(reader.get(path).status()).as(path).isEqualTo(403);
+        }
+        for (JsonResponse response : List.of(
+                reader.get("/logs-alias/_search"),
+                reader.get("/logs-*/_search"),
+                reader.get("/_mapping"),
+                reader.get("/_field_caps?fields=*"),
+                reader.post("/_mget", "{\"docs\": [{\"_index\": \"private\", \"_id\": \"1\"}]}"),
+                reader.post("/_msearch", "{\"index\": \"private\"}\n{}\n"))) {
+            assertThat(response.text()).as(response.request()).doesNotContain("confidential");
+        }
+        assertThat(reader.put("/logs-a/_doc/2", DOCUMENT).status()).isEqualTo(403);
+        assertThat(reader.delete("/logs-a").status()).isEqualTo(403);
+        assertThat(admin.get("/_security/user").text()).contains("log-reader").doesNotContain("PBKDF2");
+
+        admin.put("/_security/user/reader", "{\"password\": \"password-2\"}").requireSuccess();
+        assertThat(reader.get("/").status()).isEqualTo(401);
+        assertThat(connectUser("node-1", "reader:password-2")
+                        .get("/logs-a/_doc/1")
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void apiKeyWritesOnlyItsIndicesUntilItIsDeleted() {
+        JsonClient writer = createApiKey(
+                "shipper", "1d", "{\"indices\": [{\"names\": [\"shipped-*\"], \"privileges\": [\"write\"]}]}");
+
+        JsonNode items = writer.post("/_bulk", """
+                {"index": {"_index": "shipped-a"}}
+                {}
+                {"delete": {"_index": "private", "_id": "1"}}
+                {"index": {"_index": "other"}}
+                {}
+                """).requireSuccess().path("items");
+
+        assertThat(items.findValuesAsText("status")).containsExactly("201", "403", "403");
+        assertThat(admin.get("/other").status()).isEqualTo(404);
+        assertThat(writer.get("/shipped-a/_search").status()).isEqualTo(403);
+        assertThat(admin.get("/_security/api_key").text()).contains("shipped-*").doesNotContain("secretHash");
+        admin.send("DELETE", "/_security/api_key", "{\"name\": \"shipper\"}").requireSuccess();
+        assertThat(writer.get("/").status()).isEqualTo(401);
+        assertThat(createApiKey("expired", "0s", "{}").get("/").text()).contains("expired at");
+    }
+
+    @Test
+    void clusterManagerCannotCreateCredentials() {
+        JsonClient manager = createApiKey("manager", "1d", "{\"cluster\": [\"manage\"]}");
+        assertThat(manager.put("/_index_template/unused", "{\"index_patterns\": [\"unused-*\"]}")
+                        .status())
+                .isEqualTo(200);
+        assertThat(manager.put("/_security/user/other", "{\"password\": \"password\", \"roles\": [\"superuser\"]}")
+                        .status())
+                .isEqualTo(403);
+    }
+
+    @Test
+    void refusesRestrictionsThatItCannotEnforce() {
+        JsonResponse response = admin.put(
+                "/_security/role/filtered",
+                "{\"indices\": [{\"names\": [\"*\"], \"privileges\": [\"read\"], \"query\": {}}]}");
+        assertThat(response.status()).isEqualTo(400);
+        assertThat(response.text()).contains("[query]");
+    }
+
+    @Test
+    void transportRefusesForeignCertificate(@TempDir Path foreignDirectory) throws Exception {
+        assertThat(runSecurityInit(foreignDirectory, "node-1")).isZero();
+        assertThat(runSecurityInit(foreignDirectory, "node-1"))
+                .as("an existing key is never replaced")
+                .isOne();
+        Files.copy(
+                securityDirectory.resolve("ca.crt"),
+                foreignDirectory.resolve("node-1/ca.crt"),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(requestMetadataVersion(securityDirectory.resolve("node-2"))).isPositive();
+        assertThatThrownBy(() -> requestMetadataVersion(foreignDirectory.resolve("node-1")))
+                .isInstanceOf(CompletionException.class);
+        assertThatThrownBy(() -> requestMetadataVersion(Path.of(""))).isInstanceOf(CompletionException.class);
+    }
+
+    @Test
+    void survivesRollingRestartAndDiskReplacementUnderLoad() throws Exception {
+        Set<String> acknowledgedIds = ConcurrentHashMap.newKeySet();
+        AtomicBoolean running = new AtomicBoolean(true);
+        Thread writer = Thread.ofPlatform().start(() -> {
+            for (int number = 0; running.get(); number++) {
+                try {
+                    if (connectUser("node-" + (number % 3 + 1), adminCredential)
+                            .put("/rolling/_doc/" + number, DOCUMENT)
+                            .isSuccessful()) {
+                        acknowledgedIds.add(Integer.toString(number));
+                    }
+                } catch (UncheckedIOException e) {
+                    Polling.sleepMillis(20);
+                }
+            }
+        });
+        try {
+            Polling.waitUntil("a write is acknowledged", () -> !acknowledgedIds.isEmpty());
+            for (String name : cluster.getDataNodeNames()) {
+                cluster.stopNodes(name);
+                if (name.equals("node-3")) {
+                    cluster.eraseDisk(name);
+                }
+                cluster.startNodes(name);
+                waitForGreen();
+            }
+        } finally {
+            running.set(false);
+            writer.join();
+        }
+
+        for (List<String> ids :
+                acknowledgedIds.stream().gather(Gatherers.windowFixed(1000)).toList()) {
+            JsonNode documents = admin.post("/rolling/_mget?preference=_only_nodes:node-3", Map.of("ids", ids))
+                    .requireSuccess();
+            assertThat(documents.findValuesAsText("found")).hasSameSizeAs(ids).containsOnly("true");
+        }
+        assertThat(admin.post("/rolling/_verify")
+                        .requireSuccess()
+                        .path("consistent")
+                        .asBoolean())
+                .isTrue();
+    }
+
+    private static long requestMetadataVersion(Path nodeDirectory) throws IOException {
+        int waitForVersionMessage = 120;
+        Settings settings = Settings.EMPTY
+                .withValue("transport.port", 0)
+                .withValue("node.processors", 1)
+                .withValue("security.directory", nodeDirectory);
+        try (Transport transport = Transport.start(settings, new NodeSecurity(settings).createTransportTls())) {
+            Endpoint endpoint =
+                    new Endpoint("127.0.0.1", cluster.getNode("node-1").transportPort());
+            return transport
+                    .request(
+                            endpoint,
+                            Lane.CONTROL,
+                            waitForVersionMessage,
+                            new WireWriter().writeVarLong(0),
+                            Duration.ofSeconds(30))
+                    .join()
+                    .readVarLong();
+        }
+    }
+
+    private static int runSecurityInit(Path directory, String... nodes) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(
+                System.getProperty("seqstore.home") + "/bin/seqstore",
+                "security",
+                "init",
+                "--output-dir",
+                directory.toString()));
+        command.addAll(List.of(nodes));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        process.getInputStream().transferTo(System.out);
+        return process.waitFor();
+    }
+
+    private static void waitForGreen() {
+        for (String name : cluster.getDataNodeNames()) {
+            Polling.retryUntilSuccess(
+                    name + " reports green",
+                    () -> connectUser(name, adminCredential)
+                            .get("/_cluster/health?wait_for_status=green&wait_for_nodes=3&timeout=5s")
+                            .requireSuccess());
+        }
+    }
+
+    private static JsonClient createApiKey(String name, String expiration, String role) {
+        JsonNode key = admin.post(
+                        "/_security/api_key",
+                        "{\"name\": \"%s\", \"expiration\": \"%s\", \"role_descriptors\": {\"role\": %s}}"
+                                .formatted(name, expiration, role))
+                .requireSuccess();
+        return connect("node-1")
+                .withHeader("Authorization", "ApiKey " + key.path("encoded").asText());
+    }
+
+    private static JsonClient connectUser(String nodeName, String credential) {
+        return connect(nodeName).withHeader("Authorization", "Basic " + encodeBase64(credential));
+    }
+
+    private static JsonClient connect(String nodeName) {
+        return new JsonClient(
+                httpClient, "https://127.0.0.1:" + cluster.getNode(nodeName).httpPort());
+    }
+
+    private static String encodeBase64(String text) {
+        return Base64.getEncoder().encodeToString(text.getBytes(UTF_8));
+    }
+}

@@ -1,62 +1,69 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.node.indexing.IndexingPool.Priority;
 import io.seqstore.node.shard.DerivedIndices;
+import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
 import io.seqstore.storage.History;
 import io.seqstore.storage.HistoryLease;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when the search index of one copy is opened, extended and committed. Operations accumulate until they fill a
- * batch, a caller needs them, or {@code indexing.max_delay} passes. Thread-safe; the monitor is never held during I/O.
+ * Decides when the search index of one copy is opened, extended, merged and committed. Operations accumulate until they
+ * fill a batch, a caller needs them, or {@code indexing.max_delay} passes. Thread-safe; the monitor is not held during I/O.
  */
 final class CopyIndexer {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopyIndexer.class);
-    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long METADATA_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long FAILURE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_BACKOFF_EXPONENT = 7;
 
-    /** A caller that waits until {@code seqNo} is searchable or, if {@code commit} is set, committed. */
-    private record Waiter(long seqNo, boolean commit, CompletableFuture<ShardIndex> result) {}
+    /** One task of each kind runs at a time. */
+    private enum TaskKind {
+        OPEN,
+        INDEX,
+        MERGE,
+        COMMIT
+    }
 
     private final Path directory;
     private final HistorySource source;
     private final History history;
     private final IndexingSettings settings;
     private final IndexingPool pool;
-    private final List<Waiter> waiters = new ArrayList<>();
+    private final IndexWaiters viewWaiters = new IndexWaiters();
+    private final IndexWaiters commitWaiters = new IndexWaiters();
+    private final IndexWaiters mergeWaiters = new IndexWaiters();
+    private final Set<TaskKind> runningTasks = EnumSet.noneOf(TaskKind.class);
 
     /** Keeps every operation above the last commit, so that a restart finds the deletions that it must repeat. */
     private HistoryLease lease;
 
-    private @Nullable ShardIndex index;
-    private long committedSeqNo = -1;
-
-    /** Below this number, compacted history does not describe a state that the shard had. */
-    private long minimumVisibleSeqNo;
+    private @Nullable OpenIndex opened;
 
     /** The backlog of a start or a rebuild. Slowing writes for it would turn a recovery into an outage. */
     private long exemptBacklog;
 
     private long lastCleanNanos = System.nanoTime();
     private long retryNanos = System.nanoTime();
-    private boolean running;
+    private int failureCount;
     private boolean corrupt;
     private boolean closed;
 
-    /** The siblings of {@code directory} are indices of other histories, and are deleted. */
     CopyIndexer(Path directory, HistorySource source, IndexingSettings settings, IndexingPool pool) {
         this.directory = directory;
         this.source = source;
@@ -64,47 +71,54 @@ final class CopyIndexer {
         this.pool = pool;
         history = source.history();
         lease = history.acquireLease(-1);
-        exemptBacklog = history.getStableCheckpoint() + 1;
     }
 
     CompletableFuture<SearchView> acquireView(long minimumSeqNo) {
-        return addWaiter(minimumSeqNo, false).thenApply(ShardIndex::acquireView);
+        return waitForVisibility(minimumSeqNo).thenApply(ShardIndex::acquireView);
     }
 
-    CompletableFuture<Void> flushIndex() {
-        return addWaiter(history.getStableCheckpoint(), true).thenAccept(_ -> {});
+    synchronized CompletableFuture<Void> flushIndex() {
+        boolean clean = getBacklog() == 0
+                && runningTasks.isEmpty()
+                && (opened == null || !opened.index().hasUncommittedChanges());
+        return clean
+                ? CompletableFuture.allOf()
+                : addWaiter(commitWaiters, history.getStableCheckpoint()).thenAccept(_ -> {});
     }
 
     CompletableFuture<Void> forceMergeIndex() {
-        return flushIndex();
+        return waitForVisibility(history.getStableCheckpoint())
+                .thenCompose(index -> addWaiter(mergeWaiters, index.getIndexedSeqNo()))
+                .thenCompose(_ -> flushIndex());
     }
 
     synchronized DerivedIndices.Statistics getStatistics() {
-        return new DerivedIndices.Statistics(index == null ? 0 : index.getSizeBytes(), getBacklog(), running ? 1 : 0);
+        // A running indexing task may have made a merge necessary that is not submitted yet.
+        boolean merging = runningTasks.contains(TaskKind.MERGE)
+                || (opened != null && !runningTasks.isEmpty() && opened.index().needsMerge());
+        return new DerivedIndices.Statistics(
+                opened == null ? 0 : opened.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
     }
 
     /** Returns the unindexed operations beyond those that wait on purpose. */
-    synchronized long getOverdueOperationCount() {
-        exemptBacklog = Math.min(exemptBacklog, getBacklog());
-        return index == null ? 0 : Math.max(0, getBacklog() - exemptBacklog - 2L * index.getBatchOperationCount());
+    synchronized long getOverdueOperationCount(boolean inSync) {
+        exemptBacklog = inSync ? Math.min(exemptBacklog, getBacklog()) : getBacklog();
+        return opened == null
+                ? 0
+                : Math.max(0, getBacklog() - exemptBacklog - 2L * opened.index().getBatchOperationCount());
     }
 
-    /** Submits the next step if one is due. */
+    /** Submits the tasks that are due. */
     synchronized void scheduleWork() {
-        long nowNanos = System.nanoTime();
-        long stableSeqNo = history.getStableCheckpoint();
-        if (committedSeqNo >= stableSeqNo) {
-            lastCleanNanos = nowNanos;
-        }
-        if (closed || running || nowNanos - retryNanos < 0) {
+        if (closed || System.nanoTime() - retryNanos < 0) {
             return;
         }
-        long indexedSeqNo = getIndexedSeqNo();
-        boolean awaited = waiters.stream()
-                .anyMatch(waiter -> waiter.commit || Math.max(waiter.seqNo, indexedSeqNo) <= stableSeqNo);
-        if (awaited || isDelayExceeded() || getBacklog() >= (index == null ? 1 : index.getBatchOperationCount())) {
-            running = true;
-            pool.submitTask(awaited ? Priority.REFRESH : Priority.BACKGROUND, this::runStep);
+        long stableSeqNo = history.getStableCheckpoint();
+        if (opened != null) {
+            scheduleTasks(opened, stableSeqNo);
+        } else if (runningTasks.isEmpty()
+                && (stableSeqNo >= 0 || viewWaiters.hasWaiterUpTo(-1) || commitWaiters.hasWaiterUpTo(-1))) {
+            submitTask(TaskKind.OPEN, pool.getFileExecutor(), this::openIndex);
         }
     }
 
@@ -113,158 +127,181 @@ final class CopyIndexer {
             closed = true;
             lease.close();
         }
-        closeIndex("its copy was closed");
+        closeIndex(createClosedError());
     }
 
-    private synchronized CompletableFuture<ShardIndex> addWaiter(long seqNo, boolean commit) {
-        Waiter waiter = new Waiter(seqNo, commit, new CompletableFuture<>());
-        if (closed) {
-            waiter.result.completeExceptionally(createUnavailableError("its copy was closed"));
-        } else if (index != null && isSatisfied(waiter)) {
-            waiter.result.complete(index);
-        } else {
-            waiters.add(waiter);
-            scheduleWork();
-        }
-        return waiter.result;
+    private synchronized CompletableFuture<ShardIndex> waitForVisibility(long seqNo) {
+        return opened != null
+                        && opened.index().getIndexedSeqNo() >= seqNo
+                        && opened.isVisible(history.getStableCheckpoint())
+                ? CompletableFuture.completedFuture(opened.index())
+                : addWaiter(viewWaiters, seqNo);
     }
 
-    private boolean isSatisfied(Waiter waiter) {
-        if (waiter.commit) {
-            return committedSeqNo >= waiter.seqNo;
-        }
-        // After a restart the index can be ahead of the lazily persisted checkpoint, and its hits could not be fetched.
-        long indexedSeqNo = getIndexedSeqNo();
-        return indexedSeqNo >= Math.max(waiter.seqNo, minimumVisibleSeqNo)
-                && indexedSeqNo <= history.getStableCheckpoint();
-    }
-
-    private long getIndexedSeqNo() {
-        return index == null ? committedSeqNo : index.getIndexedSeqNo();
+    private synchronized CompletableFuture<ShardIndex> addWaiter(IndexWaiters waiters, long seqNo) {
+        CompletableFuture<ShardIndex> future =
+                closed ? CompletableFuture.failedFuture(createClosedError()) : waiters.addWaiter(seqNo);
+        scheduleWork();
+        return future;
     }
 
     private long getBacklog() {
-        return Math.max(0, history.getStableCheckpoint() - getIndexedSeqNo());
+        return Math.max(
+                0,
+                history.getStableCheckpoint()
+                        - (opened == null ? -1 : opened.index().getIndexedSeqNo()));
     }
 
-    private boolean isDelayExceeded() {
-        return System.nanoTime() - lastCleanNanos > settings.maxDelay().toNanos();
+    private void scheduleTasks(OpenIndex current, long stableSeqNo) {
+        ShardIndex index = current.index();
+        long indexedSeqNo = index.getIndexedSeqNo();
+        long backlog = stableSeqNo - indexedSeqNo;
+        if (backlog <= 0 && !index.hasUncommittedChanges()) {
+            lastCleanNanos = System.nanoTime();
+        }
+        boolean late = System.nanoTime() - lastCleanNanos > settings.maxDelay().toNanos();
+        if (index.getCorruption() != null || (backlog >= 0 && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
+            submitTask(TaskKind.INDEX, pool.getExecutor(Priority.REFRESH), () -> indexBacklog(current));
+        } else if (backlog >= index.getBatchOperationCount()
+                || (backlog > 0
+                        && commitWaiters.hasWaiterUpTo(stableSeqNo)
+                        && !commitWaiters.hasWaiterUpTo(indexedSeqNo))
+                || (backlog > 0 && late && indexedSeqNo == index.getCommittedSeqNo())) {
+            submitTask(TaskKind.INDEX, pool.getExecutor(Priority.BACKGROUND), () -> indexBacklog(current));
+        }
+        if (mergeWaiters.hasWaiterUpTo(indexedSeqNo) || index.needsMerge()) {
+            submitTask(TaskKind.MERGE, pool.getExecutor(Priority.BACKGROUND), () -> mergeSegments(index));
+        }
+        if (commitWaiters.hasWaiterUpTo(indexedSeqNo)
+                || (late && index.hasUncommittedChanges())
+                || indexedSeqNo - index.getCommittedSeqNo() >= index.getBatchOperationCount()) {
+            submitTask(TaskKind.COMMIT, pool.getFileExecutor(), () -> commitIndex(index));
+        }
     }
 
-    private void runStep() {
+    private void submitTask(TaskKind kind, Executor executor, IORunnable task) {
+        if (runningTasks.add(kind)) {
+            executor.execute(() -> runTask(kind, task));
+        }
+    }
+
+    private void runTask(TaskKind kind, IORunnable task) {
         try {
-            ShardIndex openIndex = getOrOpenIndex();
-            long targetSeqNo = Math.min(
-                    history.getStableCheckpoint(),
-                    openIndex.getIndexedSeqNo() + 2L * openIndex.getBatchOperationCount());
-            if (targetSeqNo > openIndex.getIndexedSeqNo()) {
-                openIndex.indexOperations(targetSeqNo);
-            }
-            completeWaiters(openIndex);
-            if (isCommitDue()) {
-                openIndex.commit();
-                recordCommit(openIndex.getIndexedSeqNo());
-                completeWaiters(openIndex);
-            }
-        } catch (IOException | RuntimeException e) {
+            task.run();
+        } catch (IOException | RuntimeException | InternalError e) { // A mapped read fails with InternalError.
             handleFailure(e);
-        } finally {
-            synchronized (this) {
-                running = false;
-                scheduleWork();
-            }
+        }
+        synchronized (this) {
+            runningTasks.remove(kind);
+            scheduleWork();
         }
     }
 
-    private synchronized boolean isCommitDue() {
-        return isDelayExceeded()
-                || waiters.stream().anyMatch(waiter -> waiter.commit && waiter.seqNo <= getIndexedSeqNo());
+    private void openIndex() throws IOException {
+        // A closed predecessor's opening, which deletes files, must not overlap with this one.
+        synchronized (pool.getDirectoryLock(directory)) {
+            IndexResources resources = new IndexResources(settings.bufferBytes(), pool.getExecutor(Priority.REFRESH));
+            installIndex(OpenIndex.open(directory, source, resources, prepareOpening()));
+        }
     }
 
-    private synchronized void recordCommit(long seqNo) {
-        committedSeqNo = seqNo;
-        lastCleanNanos = System.nanoTime();
-        lease.advanceTo(seqNo);
-    }
-
-    private ShardIndex getOrOpenIndex() throws IOException {
-        boolean discard;
-        synchronized (this) {
-            if (closed) {
-                throw createUnavailableError("its copy was closed");
-            }
-            if (index != null) {
-                return index;
-            }
-            discard = corrupt;
-            corrupt = false;
-            HistoryLease previousLease = lease;
+    /** Stops compaction, and returns whether the existing files must be discarded. */
+    private synchronized boolean prepareOpening() {
+        if (closed) {
+            throw createClosedError();
+        }
+        try (HistoryLease _ = lease) {
             lease = history.acquireLease(-1);
-            previousLease.close();
         }
-        ShardIndex opened = openIndex(discard || !Files.exists(directory));
-        if (opened.getIndexedSeqNo() >= 0 && opened.getIndexedSeqNo() < history.getCompactedSeqNo()) {
-            LOGGER.info(
-                    "rebuilding search index {}: indexedSeqNo={} is below compactedSeqNo={}",
-                    directory,
-                    opened.getIndexedSeqNo(),
-                    history.getCompactedSeqNo());
-            opened.close();
-            opened = openIndex(true);
+        return corrupt;
+    }
+
+    private synchronized void installIndex(OpenIndex index) throws IOException {
+        if (closed) {
+            index.index().close();
+            return;
         }
-        synchronized (this) {
-            index = opened;
-            if (closed) {
-                throw createUnavailableError("its copy was closed");
+        opened = index;
+        corrupt = false;
+        exemptBacklog = getBacklog();
+        lastCleanNanos = System.nanoTime();
+        lease.advanceTo(index.index().getCommittedSeqNo());
+    }
+
+    private void indexBacklog(OpenIndex current) throws IOException {
+        ShardIndex index = current.index();
+        CorruptDataException corruption = index.getCorruption();
+        if (corruption != null) {
+            throw corruption;
+        }
+        long maxOperationCount = (long) ((1.4 + pool.getIdleThreadCount()) * index.getBatchOperationCount());
+        index.indexOperations(Math.min(history.getStableCheckpoint(), index.getIndexedSeqNo() + maxOperationCount));
+        if (current.isVisible(history.getStableCheckpoint())) {
+            viewWaiters.completeUpTo(index.getIndexedSeqNo(), index);
+        }
+    }
+
+    private void mergeSegments(ShardIndex index) throws IOException {
+        long indexedSeqNo = index.getIndexedSeqNo();
+        if (mergeWaiters.hasWaiterUpTo(indexedSeqNo)) {
+            index.forceMerge();
+            mergeWaiters.completeUpTo(indexedSeqNo, index);
+        } else {
+            index.mergeSegments();
+        }
+    }
+
+    private void commitIndex(ShardIndex index) throws IOException {
+        // A caller that arrives during the commit may wait for a merge that the commit lacks.
+        CompletableFuture<ShardIndex> committed = commitWaiters.detachUpTo(index.getIndexedSeqNo());
+        try {
+            index.commit();
+            synchronized (this) {
+                lastCleanNanos = System.nanoTime();
+                failureCount = 0;
+                lease.advanceTo(index.getCommittedSeqNo());
             }
-            minimumVisibleSeqNo = history.getCompactedSeqNo();
-            recordCommit(opened.getIndexedSeqNo());
-            exemptBacklog = getBacklog();
+            committed.complete(index);
+        } catch (IOException | RuntimeException e) {
+            committed.completeExceptionally(createFailureError(e));
+            throw e;
         }
-        return opened;
     }
 
-    private ShardIndex openIndex(boolean discard) throws IOException {
-        if (discard) {
-            IOUtils.rm(directory.getParent());
-        }
-        return new ShardIndex(directory, source, settings.bufferBytes());
-    }
-
-    private void handleFailure(Exception failure) {
+    private void handleFailure(Throwable failure) {
         synchronized (this) {
-            // Missing metadata, or a history that is about to be closed, leaves the index intact.
-            boolean temporary = failure instanceof StoreException error && error.getStatus() != 500;
-            retryNanos = System.nanoTime() + (temporary ? RETRY_DELAY_NANOS / 100 : RETRY_DELAY_NANOS);
-            corrupt = !temporary;
-            if (!closed && !temporary) {
-                LOGGER.warn("search index {} failed and will be rebuilt", directory, failure);
+            // Metadata that has not arrived, or a history that is about to be closed, leaves the index intact.
+            if (closed || (failure instanceof StoreException error && error.getStatus() != 500)) {
+                retryNanos = Math.max(retryNanos, System.nanoTime() + METADATA_RETRY_NANOS);
+                return;
             }
+            retryNanos = System.nanoTime() + (FAILURE_RETRY_NANOS << Math.min(failureCount++, MAX_BACKOFF_EXPONENT));
+            corrupt |= !(failure instanceof IOException);
+            LOGGER.warn(
+                    "search index {} failed and will be {}", directory, corrupt ? "rebuilt" : "opened again", failure);
         }
-        closeIndex(failure.toString());
+        closeIndex(createFailureError(failure));
     }
 
-    private void closeIndex(String reason) {
-        ShardIndex closingIndex;
+    private void closeIndex(StoreException error) {
+        OpenIndex closing;
         synchronized (this) {
-            closingIndex = index;
-            index = null;
+            closing = opened;
+            opened = null;
         }
-        IOUtils.closeWhileHandlingException(closingIndex);
-        removeWaiters(_ -> true).forEach(waiter -> waiter.result.completeExceptionally(createUnavailableError(reason)));
+        if (closing != null) {
+            IOUtils.closeWhileHandlingException(closing.index());
+        }
+        viewWaiters.failAll(error);
+        commitWaiters.failAll(error);
+        mergeWaiters.failAll(error);
     }
 
-    private void completeWaiters(ShardIndex openIndex) {
-        removeWaiters(this::isSatisfied).forEach(waiter -> waiter.result.complete(openIndex));
+    private static StoreException createClosedError() {
+        return StoreException.ofUnavailableShard("search index is unavailable: its copy was closed");
     }
 
-    private synchronized List<Waiter> removeWaiters(Predicate<Waiter> condition) {
-        List<Waiter> removed = new ArrayList<>();
-        waiters.removeIf(waiter -> condition.test(waiter) && removed.add(waiter));
-        return removed;
-    }
-
-    private static StoreException createUnavailableError(String reason) {
-        return StoreException.ofUnavailableShard("search index is unavailable: " + reason);
+    private static StoreException createFailureError(Throwable failure) {
+        return StoreException.ofUnavailableShard("search index is unavailable: " + failure);
     }
 }

@@ -1,10 +1,16 @@
 package io.seqstore.node.indexing;
 
+import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** The node's indexing threads. The queue is bounded because each copy submits a bounded number of tasks. */
 final class IndexingPool implements AutoCloseable {
@@ -23,7 +29,10 @@ final class IndexingPool implements AutoCloseable {
     }
 
     private final AtomicLong submissionCount = new AtomicLong();
+    private final List<Object> directoryLocks =
+            Stream.generate(Object::new).limit(64).toList();
     private final ThreadPoolExecutor executor;
+    private final ExecutorService fileExecutor;
 
     IndexingPool(int threadCount) {
         Comparator<Runnable> order = Comparator.comparing(
@@ -36,15 +45,33 @@ final class IndexingPool implements AutoCloseable {
                 new PriorityBlockingQueue<>(threadCount, order),
                 Thread.ofPlatform().daemon().name("indexing-", 0).factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
+        fileExecutor = Executors.newFixedThreadPool(
+                Math.clamp(threadCount, 2, 4),
+                Thread.ofPlatform().daemon().name("indexing-files-", 0).factory());
     }
 
-    void submitTask(Priority priority, Runnable action) {
-        executor.execute(new Task(priority, submissionCount.getAndIncrement(), action));
+    Executor getExecutor(Priority priority) {
+        return action -> executor.execute(new Task(priority, submissionCount.getAndIncrement(), action));
+    }
+
+    /** Returns the executor of tasks that mostly wait for the disk, and so would leave an indexing thread idle. */
+    Executor getFileExecutor() {
+        return fileExecutor;
+    }
+
+    int getIdleThreadCount() {
+        return executor.getMaximumPoolSize() - executor.getActiveCount();
+    }
+
+    /** Returns a monitor that is the same for equal paths. */
+    Object getDirectoryLock(Path directory) {
+        return directoryLocks.get(Math.floorMod(directory.hashCode(), directoryLocks.size()));
     }
 
     /** Does not wait: the running tasks belong to closed indices, which refuse further changes. */
     @Override
     public void close() {
         executor.shutdown();
+        fileExecutor.shutdown();
     }
 }

@@ -3,6 +3,8 @@ package io.seqstore.node.indexing;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.node.shard.LocalCopy;
@@ -23,6 +25,7 @@ import java.util.function.Supplier;
 public final class IndexingService implements LocalCopyListener, DerivedIndices, AutoCloseable {
     private static final long TICK_MILLIS = 200;
 
+    private final String nodeName;
     private final IndexingSettings settings;
     private final Supplier<ClusterMetadata> metadata;
     private final IndexingPool pool;
@@ -33,6 +36,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     public IndexingService(Settings nodeSettings, Supplier<ClusterMetadata> metadata) {
         this.metadata = metadata;
+        nodeName = nodeSettings.get(NodeSettings.NODE_NAME);
         settings = IndexingSettings.from(nodeSettings);
         pool = new IndexingPool(settings.threadCount());
         timer.scheduleWithFixedDelay(this::handleTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -106,9 +110,11 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     private void handleTick() {
         long overdueCount = 0;
-        for (CopyIndexer indexer : indexers.values()) {
-            indexer.scheduleWork();
-            overdueCount += indexer.getOverdueOperationCount();
+        for (Map.Entry<ShardId, CopyIndexer> entry : indexers.entrySet()) {
+            entry.getValue().scheduleWork();
+            ShardMetadata shard = metadata.get().findShard(entry.getKey());
+            overdueCount +=
+                    entry.getValue().getOverdueOperationCount(shard != null && shard.findInSyncCopy(nodeName) != null);
         }
         backlogRatio = (double) overdueCount / settings.backlogLimit();
     }

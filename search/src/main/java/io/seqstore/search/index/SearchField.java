@@ -1,6 +1,7 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.FieldKind;
@@ -13,9 +14,12 @@ import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FieldExistsQuery;
@@ -121,6 +125,17 @@ public final class SearchField {
     /** For KEYWORD and IP. */
     public SortedSetDocValues getTermValues(LeafReader leaf) throws IOException {
         return DocValues.getSortedSet(leaf, indexedName);
+    }
+
+    /** For KEYWORD and IP: the ordinals, with fast bulk reads. Null unless every document has exactly one value. */
+    public @Nullable NumericDocValues getDenseOrdinals(LeafReader leaf) {
+        return leaf instanceof SegmentLeaf segment ? segment.getDenseOrdinals(indexedName) : null;
+    }
+
+    /** For KEYWORD and IP: the terms in ordinal order. Their {@code docFreq} includes deleted documents. */
+    public @Nullable TermsEnum getTermCounts(LeafReader leaf) throws IOException {
+        Terms terms = leaf.terms(indexedName);
+        return terms == null ? null : terms.iterator();
     }
 
     /** For numeric kinds: the value range of the leaf and of its blocks. Null if the leaf has no value. */

@@ -1,125 +1,254 @@
 package io.seqstore.search.index;
 
-import io.seqstore.common.batch.Batch;
-import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.index.document.OperationParser;
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.search.index.segment.IndexDirectory;
+import io.seqstore.search.index.segment.MergeSelector;
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.SegmentMerge;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Base64;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.FSDirectory;
-import org.apache.lucene.store.NoLockFactory;
-import org.apache.lucene.util.IOUtils;
+import java.util.Set;
+import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The search index of one shard copy. One thread at a time may modify it; any thread may acquire a view. */
+/**
+ * The search index of one shard copy. Thread-safe: indexing, merging and committing may run concurrently, but each on
+ * one thread at a time. After an {@link IOException}, close the index and open it again. After a {@link
+ * CorruptDataException}, also delete its directory.
+ */
 public final class ShardIndex implements Closeable {
+    private final IndexDirectory directory;
     private final OperationSource source;
-    private final Directory directory;
-    private final LuceneDocumentSink sink;
-    private DirectoryReader reader;
-    private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, List.of());
-    private List<FieldMapping> dynamicFields = List.of();
-    private volatile long indexedSeqNo = -1;
-    private volatile long sizeBytes;
+    private final RangeIndexer rangeIndexer;
+    private final MergeSelector mergeSelector;
 
-    /** Opens the last commit in {@code path}, or an empty index. */
-    public ShardIndex(Path path, OperationSource source, long bufferBytes) throws IOException {
+    /** Held while a snapshot is derived from the current one. It is acquired before this object's monitor. */
+    private final Object updateLock = new Object();
+
+    /** The segments of the last commit and of a running one. A merge does not delete them. */
+    private final Set<String> retainedFiles;
+
+    private volatile IndexSnapshot snapshot;
+    private volatile long committedSeqNo;
+    private volatile boolean mergeNeeded;
+    private volatile boolean changedSinceCommit;
+    private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, List.of());
+    private boolean closed;
+
+    /** Opens the last commit in {@code path}, or an empty index. The directory is created when it is first needed. */
+    public ShardIndex(Path path, OperationSource source, IndexResources resources) throws IOException {
         this.source = source;
-        directory = FSDirectory.open(path, NoLockFactory.INSTANCE);
-        sink = new LuceneDocumentSink(directory, bufferBytes);
-        for (Map.Entry<String, String> entry : sink.getWriter().getLiveCommitData()) {
-            WireReader state = new WireReader(Base64.getDecoder().decode(entry.getValue()));
-            indexedSeqNo = state.readLong();
-            dynamicFields = FieldCatalog.readFields(state);
+        directory = new IndexDirectory(path);
+        rangeIndexer = new RangeIndexer(directory, source, resources);
+        mergeSelector = new MergeSelector(resources.getMaxSegmentBytes());
+        List<String> fileNames = directory.listFiles();
+        snapshot = CommitFile.readSnapshot(directory, source);
+        committedSeqNo = snapshot.maxSeqNo;
+        mergeNeeded = !mergeSelector.selectMerge(snapshot.segments).isEmpty();
+        retainedFiles = new HashSet<>(snapshot.getFileNames());
+        try {
+            for (String fileName : fileNames) {
+                if (!fileName.equals(CommitFile.NAME) && !retainedFiles.contains(fileName)) {
+                    directory.deleteFile(fileName);
+                }
+            }
+        } catch (IOException e) {
+            snapshot.decRef();
+            throw e;
         }
-        reader = openReader(indexedSeqNo);
     }
 
     public long getIndexedSeqNo() {
-        return indexedSeqNo;
+        return snapshot.maxSeqNo;
     }
 
-    /** Returns the number of operations that is efficient to index at once. */
+    public long getCommittedSeqNo() {
+        return committedSeqNo;
+    }
+
+    public boolean hasUncommittedChanges() {
+        return changedSinceCommit;
+    }
+
+    /** Returns the number of operations that is efficient to index at once. It adapts to the size of the documents. */
     public int getBatchOperationCount() {
-        return 50_000;
+        return rangeIndexer.getBatchOperationCount();
     }
 
     public long getSizeBytes() {
-        return sizeBytes;
+        return snapshot.segments.stream().mapToLong(SegmentLeaf::getSizeBytes).sum();
     }
 
-    /** Indexes the operations up to {@code toSeqNo} and makes them visible to later views. */
-    public void indexOperations(long toSeqNo) throws IOException {
-        OperationParser parser = new OperationParser(source::getMapping, dynamicFields, source.getFieldLimit(), sink);
-        long nextSeqNo = indexedSeqNo + 1;
-        while (nextSeqNo <= toSeqNo) {
-            List<Batch> batches = source.readBatches(nextSeqNo, toSeqNo);
-            if (batches.isEmpty()) {
-                break;
-            }
-            for (Batch batch : batches) {
-                int end = batch.findCeilingIndex(toSeqNo + 1);
-                for (int index = batch.findCeilingIndex(nextSeqNo); index < end; index++) {
-                    parser.parseOperation(batch, index);
-                }
-                nextSeqNo = batch.getLastSeqNo() + 1;
-            }
-        }
-        DirectoryReader newReader = openReader(toSeqNo);
-        synchronized (this) {
-            reader.decRef();
-            reader = newReader;
-            indexedSeqNo = Math.max(indexedSeqNo, toSeqNo);
-            dynamicFields = parser.getDynamicFields();
-        }
-    }
-
-    /** Makes the indexed operations durable. */
-    public void commit() throws IOException {
-        WireWriter state = new WireWriter().writeLong(indexedSeqNo);
-        FieldCatalog.writeFields(dynamicFields, state);
-        sink.getWriter()
-                .setLiveCommitData(Map.of("state", Base64.getEncoder().encodeToString(state.toByteArray()))
-                        .entrySet());
-        sink.getWriter().commit();
+    /** Returns the defect that a search or a merge found, if any. */
+    public @Nullable CorruptDataException getCorruption() {
+        return directory.getCorruption();
     }
 
     /** Returns a view of the indexed operations, which the caller must close. */
     public synchronized SearchView acquireView() {
         Mapping mapping = source.getLatestMapping();
+        IndexSnapshot acquired = acquireSnapshot();
         if (!mapping.equals(catalog.getMapping())
-                || dynamicFields.size() != catalog.getDynamicFields().size()) {
-            catalog = new FieldCatalog(mapping, dynamicFields);
+                || acquired.dynamicFields.size() != catalog.getDynamicFields().size()) {
+            catalog = new FieldCatalog(mapping, acquired.dynamicFields);
         }
-        long maxSeqNo = indexedSeqNo;
-        reader.incRef();
-        return new SearchView(reader, catalog, maxSeqNo, id -> source.findSeqNo(id, maxSeqNo));
+        long nowNanos = System.nanoTime();
+        acquired.segments.forEach(segment -> segment.expireOldVerification(nowNanos));
+        return new SearchView(acquired, catalog, acquired.maxSeqNo, id -> source.findSeqNo(id, acquired.maxSeqNo));
     }
 
+    /** Indexes the operations up to {@code toSeqNo} and makes them visible to later views. */
+    public void indexOperations(long toSeqNo) throws IOException {
+        if (toSeqNo <= snapshot.maxSeqNo) {
+            return;
+        }
+        try (SegmentReferences references = new SegmentReferences()) {
+            RangeIndexer.Result result = rangeIndexer.indexRange(snapshot, toSeqNo, references);
+            long[] deletedSeqNos = result.deletedSeqNos().toArray();
+            Arrays.sort(deletedSeqNos);
+            replaceSnapshot(current -> {
+                List<SegmentLeaf> segments = new ArrayList<>(current.segments);
+                segments.addAll(result.segments());
+                segments.replaceAll(segment ->
+                        references.addReference(segment.withDeletions(segment.findDocuments(deletedSeqNos))));
+                return new IndexSnapshot(segments, toSeqNo, result.dynamicFields(), source);
+            });
+        }
+    }
+
+    public boolean needsMerge() {
+        return mergeNeeded;
+    }
+
+    /** Runs one merge, if any is worthwhile. */
+    public void mergeSegments() throws IOException {
+        IndexSnapshot acquired = acquireSnapshot();
+        try (Closeable _ = acquired::decRef) {
+            runMerge(mergeSelector.selectMerge(acquired.segments));
+        }
+    }
+
+    /** Removes the deleted documents from the present segments, and combines them up to the size limit. */
+    public void forceMerge() throws IOException {
+        long lastSeqNo = snapshot.maxSeqNo;
+        long mergedSeqNo = -1;
+        while (mergedSeqNo < lastSeqNo) {
+            IndexSnapshot acquired = acquireSnapshot();
+            try (Closeable _ = acquired::decRef) {
+                long firstSeqNo = mergedSeqNo + 1;
+                List<SegmentLeaf> inputs = mergeSelector.selectForcedMerge(acquired.segments.stream()
+                        .filter(segment -> segment.getInfo().firstSeqNo() >= firstSeqNo)
+                        .toList());
+                runMerge(inputs);
+                mergedSeqNo = inputs.isEmpty()
+                        ? lastSeqNo
+                        : inputs.getLast().getInfo().lastSeqNo();
+            }
+        }
+    }
+
+    /** Makes the indexed operations durable, and deletes the segments that only the previous commit needed. */
+    public void commit() throws IOException {
+        IndexSnapshot acquired;
+        Set<String> previousFiles;
+        synchronized (this) {
+            acquired = acquireSnapshot();
+            previousFiles = new HashSet<>(retainedFiles);
+            retainedFiles.addAll(acquired.getFileNames());
+            changedSinceCommit = false;
+        }
+        try (Closeable _ = acquired::decRef) {
+            for (String fileName : acquired.getFileNames()) {
+                if (!previousFiles.remove(fileName)) {
+                    directory.syncFile(fileName);
+                }
+            }
+            CommitFile.writeSnapshot(directory, acquired);
+        }
+        synchronized (this) {
+            retainedFiles.removeAll(previousFiles);
+        }
+        for (String fileName : previousFiles) {
+            directory.deleteFile(fileName);
+        }
+        committedSeqNo = acquired.maxSeqNo;
+    }
+
+    /** Returns without waiting for running work, which then fails with status 503. Open views stay usable. */
     @Override
-    public void close() throws IOException {
-        IOUtils.close(reader, sink.getWriter(), directory);
+    public synchronized void close() throws IOException {
+        if (!closed) {
+            closed = true;
+            directory.close();
+            snapshot.decRef();
+        }
     }
 
-    private DirectoryReader openReader(long seqNo) throws IOException {
-        DirectoryReader newReader = DirectoryReader.open(sink.getWriter());
-        Closeable lease = source.retainHistory(seqNo);
-        newReader.getReaderCacheHelper().addClosedListener(_ -> lease.close());
-        long totalBytes = 0;
-        for (LeafReaderContext leaf : newReader.leaves()) {
-            totalBytes += ((SegmentReader) leaf.reader()).getSegmentInfo().sizeInBytes();
+    private void runMerge(List<SegmentLeaf> inputs) throws IOException {
+        if (inputs.isEmpty()) {
+            return;
         }
-        sizeBytes = totalBytes;
-        return newReader;
+        SegmentMerge merge = new SegmentMerge(inputs);
+        try (SegmentReferences references = new SegmentReferences();
+                SegmentLeaf merged = merge.writeSegment(directory)) {
+            replaceSnapshot(current -> {
+                List<SegmentLeaf> segments = new ArrayList<>(current.segments);
+                int start = segments.stream()
+                        .map(SegmentLeaf::getInfo)
+                        .toList()
+                        .indexOf(inputs.getFirst().getInfo());
+                List<SegmentLeaf> currentInputs = segments.subList(start, start + inputs.size());
+                int[] deletions = merge.findNewDeletions(currentInputs);
+                currentInputs.clear();
+                if (merged != null) {
+                    segments.add(start, references.addReference(merged.withDeletions(deletions)));
+                }
+                return new IndexSnapshot(segments, current.maxSeqNo, current.dynamicFields, source);
+            });
+        }
+        for (SegmentLeaf input : inputs) {
+            if (!isRetained(input.getInfo().fileName())) {
+                directory.deleteFile(input.getInfo().fileName());
+            }
+        }
+    }
+
+    private void replaceSnapshot(IOFunction<IndexSnapshot, IndexSnapshot> change) throws IOException {
+        synchronized (updateLock) {
+            IndexSnapshot current = acquireSnapshot();
+            try (Closeable _ = current::decRef) {
+                publishSnapshot(change.apply(current)).decRef();
+            }
+        }
+        directory.ensureOpen();
+    }
+
+    /** Returns the snapshot that is no longer current, so that it is released outside the monitor. */
+    private synchronized IndexSnapshot publishSnapshot(IndexSnapshot next) {
+        if (closed) {
+            return next;
+        }
+        IndexSnapshot previous = snapshot;
+        mergeNeeded = !mergeSelector.selectMerge(next.segments).isEmpty();
+        snapshot = next;
+        changedSinceCommit = true;
+        return previous;
+    }
+
+    private synchronized IndexSnapshot acquireSnapshot() {
+        directory.ensureOpen();
+        snapshot.incRef();
+        return snapshot;
+    }
+
+    private synchronized boolean isRetained(String fileName) {
+        return retainedFiles.contains(fileName);
     }
 }

@@ -11,7 +11,7 @@ public final class TestIndex implements AutoCloseable {
 
     public TestIndex(Path directory, String mappingJson) throws IOException {
         history = new MemoryOperationSource(mappingJson);
-        index = new ShardIndex(directory, history, 16 << 20);
+        index = new ShardIndex(directory, history, new IndexResources(16 << 20, Runnable::run));
     }
 
     /** Adds or replaces a document and returns the operation's sequence number. */

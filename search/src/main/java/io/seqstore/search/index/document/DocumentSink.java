@@ -20,7 +20,4 @@ public interface DocumentSink {
     BytesConsumer getBytesConsumer(FieldMapping field);
 
     void finishDocument();
-
-    /** Deletes the document that the operation with {@code seqNo} wrote, if the index has it. */
-    void deleteDocument(long seqNo);
 }

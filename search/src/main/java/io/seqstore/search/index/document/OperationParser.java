@@ -21,6 +21,7 @@ public final class OperationParser {
     private final DynamicFields dynamicFields;
     private final DocumentSink sink;
     private final LongConsumer seqNos;
+    private final LongConsumer deletions;
     private final ValueEncoder routings;
     private final SourceReader sourceReader = new SourceReader();
     private @Nullable DocumentParser documentParser;
@@ -30,9 +31,15 @@ public final class OperationParser {
      * @param mappings returns the mapping of a mapping version
      * @param initialFields the dynamic fields that earlier operations introduced
      * @param fieldLimit the most dynamic fields
+     * @param deletions receives the sequence number of each version that an operation supersedes
      */
     public OperationParser(
-            LongFunction<Mapping> mappings, List<FieldMapping> initialFields, int fieldLimit, DocumentSink sink) {
+            LongFunction<Mapping> mappings,
+            List<FieldMapping> initialFields,
+            int fieldLimit,
+            DocumentSink sink,
+            LongConsumer deletions) {
+        this.deletions = deletions;
         this.mappings = mappings;
         this.sink = sink;
         dynamicFields = new DynamicFields(initialFields, fieldLimit);
@@ -43,7 +50,7 @@ public final class OperationParser {
     public void parseOperation(Batch batch, int index) {
         long previousSeqNo = batch.getPreviousSeqNo(index);
         if (previousSeqNo != Operation.NO_SEQ_NO) {
-            sink.deleteDocument(previousSeqNo);
+            deletions.accept(previousSeqNo);
         }
         if (batch.getType(index) == OperationType.DELETE) {
             return;

@@ -2,10 +2,13 @@ package io.seqstore.search.index.document;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ final class PathNode {
     final String path;
     final Role role;
     final Map<BytesRef, PathNode> children = new HashMap<>();
+
+    /** The value types that are known to add no dynamic variant. */
+    final Set<ScalarType> exhaustedTypes = EnumSet.of(ScalarType.NULL);
 
     /** The usual encoding of the name: quoted, and followed by a colon. */
     final byte[] key;

@@ -98,17 +98,23 @@ final class PathResolver {
     }
 
     private void indexWithoutCopies(PathNode node, JsonScalar value) {
-        do {
-            for (ValueEncoder variant : node.variants) {
-                if (variant.encodeValue(value)) {
-                    indexMultiFields(variant, value);
+        boolean indexed = false;
+        for (int index = 0; index < node.variants.length || addDynamicVariant(node, value); index++) {
+            ValueEncoder variant = node.variants[index];
+            if (variant.encodeValue(value)) {
+                indexMultiFields(variant, value);
+                // A dynamic number or boolean also keeps its type, so sums do not depend on a shard's first value.
+                if (value.type == ScalarType.STRING
+                        || node.role != Role.DYNAMIC
+                        || variant.field.kind().isNumeric()) {
                     return;
                 }
+                indexed = true;
             }
-            if (value.type == ScalarType.NULL || node.role == Role.SKIPPED) {
-                return;
-            }
-        } while (node.role == Role.DYNAMIC && addDynamicVariant(node, value));
+        }
+        if (indexed || value.type == ScalarType.NULL || node.role == Role.SKIPPED) {
+            return;
+        }
         reportIgnored(node.path);
         if (node.variants.length > 0) {
             indexMultiFields(node.variants[0], value);
@@ -126,13 +132,19 @@ final class PathResolver {
 
     /** Gives {@code node} the path's next known variant, or else a new one for {@code value}, if possible. */
     private boolean addDynamicVariant(PathNode node, JsonScalar value) {
+        if (node.role != Role.DYNAMIC) {
+            return false;
+        }
         // Several nodes can have one path, as "a.b" and "a":{"b"} do, so the variants are kept by path.
         if (node.variants.length == dynamicFields.getVariants(node.path).size()) {
-            if (dynamicFields.isFull()) {
+            if (dynamicFields.isFull() || node.exhaustedTypes.contains(value.type)) {
                 return false;
             }
             FieldMapping field = createDynamicField(node.path, value);
             if (Arrays.stream(node.variants).anyMatch(variant -> variant.field.kind() == field.kind())) {
+                if (value.type != ScalarType.STRING) {
+                    node.exhaustedTypes.add(value.type);
+                }
                 return false;
             }
             dynamicFields.addField(field);

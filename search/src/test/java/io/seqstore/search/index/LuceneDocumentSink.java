@@ -66,7 +66,8 @@ final class LuceneDocumentSink implements DocumentSink {
     @Override
     public LongConsumer getLongConsumer(FieldMapping field) {
         String name = field.getIndexedName();
-        LongConsumer column = value -> document.add(SortedNumericDocValuesField.indexedField(name, value));
+        // No skip index: with one, Lucene 10.6 misses range matches in a sparse column of multiple 64-bit values.
+        LongConsumer column = value -> document.add(new SortedNumericDocValuesField(name, value));
         return name.equals(SEQ_NO_FIELD) ? column.andThen(value -> document.add(new LongPoint(name, value))) : column;
     }
 
@@ -92,8 +93,7 @@ final class LuceneDocumentSink implements DocumentSink {
         }
     }
 
-    @Override
-    public void deleteDocument(long seqNo) {
+    void deleteDocument(long seqNo) {
         try {
             writer.deleteDocuments(LongPoint.newExactQuery(SEQ_NO_FIELD, seqNo));
         } catch (IOException e) {

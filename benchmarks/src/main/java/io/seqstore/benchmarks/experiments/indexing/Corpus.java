@@ -1,0 +1,83 @@
+package io.seqstore.benchmarks.experiments.indexing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.search.index.OperationSource;
+import io.seqstore.search.mapping.Mapping;
+import java.io.Closeable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** An append-only history of compressed batches in memory. */
+final class Corpus implements OperationSource {
+    private static final int BATCH_OPERATIONS = 250;
+
+    private final List<Batch> batches = new ArrayList<>();
+    private final Mapping mapping;
+    private long documentCount;
+
+    Corpus(Stream<String> sources, Mapping mapping) {
+        this.mapping = mapping;
+        sources.gather(Gatherers.windowFixed(BATCH_OPERATIONS)).forEachOrdered(this::addBatch);
+    }
+
+    private void addBatch(List<String> sources) {
+        BatchBuilder builder = new BatchBuilder(1, 0);
+        RequestId requestId = new RequestId(0, documentCount);
+        for (String source : sources) {
+            byte[] bytes = source.getBytes(UTF_8);
+            Operation operation = new Operation(
+                    documentCount++,
+                    OperationType.INDEX,
+                    null,
+                    null,
+                    1,
+                    Operation.NO_SEQ_NO,
+                    requestId,
+                    builder.getOperationCount());
+            builder.addOperation(operation, builder.addSource(bytes, 0, bytes.length));
+        }
+        batches.add(builder.build());
+    }
+
+    long getDocumentCount() {
+        return documentCount;
+    }
+
+    @Override
+    public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
+        return List.of(batches.get((int) (fromSeqNo / BATCH_OPERATIONS)));
+    }
+
+    @Override
+    public long findSeqNo(String id, long maxSeqNo) {
+        throw new UnsupportedOperationException("the corpus has no id index");
+    }
+
+    @Override
+    public Closeable retainHistory(long seqNo) {
+        return () -> {};
+    }
+
+    @Override
+    public Mapping getMapping(long mappingVersion) {
+        return mapping;
+    }
+
+    @Override
+    public Mapping getLatestMapping() {
+        return mapping;
+    }
+
+    @Override
+    public int getFieldLimit() {
+        return 1000;
+    }
+}

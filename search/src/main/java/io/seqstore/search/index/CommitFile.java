@@ -1,0 +1,74 @@
+package io.seqstore.search.index;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.index.segment.IndexDirectory;
+import io.seqstore.search.index.segment.SegmentInfo;
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldMapping;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
+
+/**
+ * The file that makes a snapshot durable.
+ *
+ * <pre>
+ * commit = formatVersion:i32 maxSeqNo:i64 dynamicFields (SegmentInfo hasDeletions:u8 [liveBits:i64*])* crc32c:i32
+ * </pre>
+ */
+final class CommitFile {
+    static final String NAME = "commit";
+
+    private static final int FORMAT_VERSION = 1;
+
+    private CommitFile() {}
+
+    static void writeSnapshot(IndexDirectory directory, IndexSnapshot snapshot) throws IOException {
+        WireWriter writer = new WireWriter().writeInt(FORMAT_VERSION).writeLong(snapshot.maxSeqNo);
+        FieldCatalog.writeFields(snapshot.dynamicFields, writer);
+        for (SegmentLeaf segment : snapshot.segments) {
+            segment.getInfo().writeTo(writer);
+            writer.writeBoolean(segment.hasDeletions());
+            if (segment.hasDeletions()) {
+                Arrays.stream(segment.copyLiveDocuments().getBits()).forEach(writer::writeLong);
+            }
+        }
+        writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), 0, writer.getLength()));
+        directory.replaceFile(NAME, writer.toByteArray());
+    }
+
+    /** Opens the committed snapshot, which is empty if there is no commit. */
+    static IndexSnapshot readSnapshot(IndexDirectory directory, OperationSource source) throws IOException {
+        byte[] bytes = directory.readFile(NAME);
+        if (bytes == null) {
+            return new IndexSnapshot(List.of(), -1, List.of(), source);
+        }
+        int length = bytes.length - Integer.BYTES;
+        if (length < Integer.BYTES
+                || LittleEndian.getInt(bytes, 0) != FORMAT_VERSION
+                || LittleEndian.getInt(bytes, length) != Checksums.computeCrc32c(bytes, 0, length)) {
+            throw directory.reportCorruption(NAME, "no valid checksum of formatVersion=" + FORMAT_VERSION);
+        }
+        WireReader reader = new WireReader(bytes, Integer.BYTES, length - Integer.BYTES);
+        long maxSeqNo = reader.readLong();
+        List<FieldMapping> dynamicFields = FieldCatalog.readFields(reader);
+        try (SegmentReferences references = new SegmentReferences()) {
+            List<SegmentLeaf> segments = new ArrayList<>();
+            while (reader.hasRemaining()) {
+                SegmentInfo info = SegmentInfo.readFrom(reader);
+                FixedBitSet liveDocuments = reader.readBoolean() ? new FixedBitSet(info.documentCount()) : null;
+                if (liveDocuments != null) {
+                    Arrays.setAll(liveDocuments.getBits(), _ -> reader.readLong());
+                }
+                segments.add(references.addReference(directory.openSegment(info, liveDocuments)));
+            }
+            return new IndexSnapshot(segments, maxSeqNo, dynamicFields, source);
+        }
+    }
+}

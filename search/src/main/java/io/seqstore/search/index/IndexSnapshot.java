@@ -1,0 +1,42 @@
+package io.seqstore.search.index;
+
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.FieldMapping;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.MultiReader;
+
+/** One immutable state of a shard's index. While it is referenced, history keeps the sources of its documents. */
+final class IndexSnapshot extends MultiReader {
+    final List<SegmentLeaf> segments;
+    final long maxSeqNo;
+    final List<FieldMapping> dynamicFields;
+
+    private final Closeable historyLease;
+
+    /** Adds its own reference to each of {@code segments}. */
+    IndexSnapshot(List<SegmentLeaf> segments, long maxSeqNo, List<FieldMapping> dynamicFields, OperationSource source)
+            throws IOException {
+        super(segments.toArray(SegmentLeaf[]::new), false);
+        this.segments = List.copyOf(segments);
+        this.maxSeqNo = maxSeqNo;
+        this.dynamicFields = dynamicFields;
+        historyLease = source.retainHistory(maxSeqNo);
+        // Lucene creates the context lazily, without synchronization, and compares it by identity.
+        getContext();
+    }
+
+    Set<String> getFileNames() {
+        return segments.stream().map(segment -> segment.getInfo().fileName()).collect(Collectors.toSet());
+    }
+
+    @Override
+    protected synchronized void doClose() throws IOException {
+        try (historyLease) {
+            super.doClose();
+        }
+    }
+}

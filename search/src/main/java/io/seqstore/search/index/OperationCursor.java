@@ -1,0 +1,52 @@
+package io.seqstore.search.index;
+
+import io.seqstore.common.batch.Batch;
+import io.seqstore.search.index.document.OperationParser;
+import java.util.ArrayDeque;
+
+/** Iterates the operations in an inclusive range of sequence numbers, reading a few batches at a time. */
+public final class OperationCursor {
+    private final OperationSource source;
+    private final long lastSeqNo;
+    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private long nextSeqNo;
+    private long unreadSeqNo;
+
+    // The remaining operations of the first batch.
+    private int index;
+    private int endIndex;
+
+    public OperationCursor(OperationSource source, long firstSeqNo, long lastSeqNo) {
+        this.source = source;
+        this.lastSeqNo = lastSeqNo;
+        nextSeqNo = firstSeqNo;
+        unreadSeqNo = firstSeqNo;
+    }
+
+    public boolean hasOperation() {
+        while (index == endIndex) {
+            batches.poll();
+            if (batches.isEmpty()
+                    && (unreadSeqNo > lastSeqNo || !batches.addAll(source.readBatches(unreadSeqNo, lastSeqNo)))) {
+                return false;
+            }
+            Batch batch = batches.getFirst();
+            index = batch.findCeilingIndex(unreadSeqNo);
+            endIndex = batch.findCeilingIndex(lastSeqNo + 1);
+            unreadSeqNo = batch.getLastSeqNo() + 1;
+        }
+        return true;
+    }
+
+    /** Requires {@link #hasOperation}. */
+    public void parseNextOperation(OperationParser parser) {
+        Batch batch = batches.getFirst();
+        nextSeqNo = batch.getSeqNo(index) + 1;
+        parser.parseOperation(batch, index++);
+    }
+
+    /** Returns the sequence number after the last parsed operation; initially the start of the range. */
+    long getNextSeqNo() {
+        return nextSeqNo;
+    }
+}

@@ -1,0 +1,115 @@
+package io.seqstore.search.index;
+
+import com.carrotsearch.hppc.LongArrayList;
+import io.seqstore.search.index.build.SegmentBuilder;
+import io.seqstore.search.index.document.OperationParser;
+import io.seqstore.search.index.segment.IndexDirectory;
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.FieldMapping;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.apache.lucene.search.TaskExecutor;
+
+/** Builds the segments for a range of sequence numbers, in parallel if it holds several batches. */
+final class RangeIndexer {
+    private static final int MIN_BATCH_OPERATIONS = 64;
+    private static final int MAX_BATCH_OPERATIONS = 120_000;
+    private static final int INITIAL_BYTES_PER_OPERATION = 2048;
+
+    /** Leaves room for a range that is longer than one batch, and for arrays that double. */
+    private static final double TARGET_MEMORY_RATIO = 0.6;
+
+    /** The segments of a range, the versions that it superseded, and the dynamic fields at its end. */
+    record Result(List<SegmentLeaf> segments, LongArrayList deletedSeqNos, List<FieldMapping> dynamicFields) {}
+
+    private final IndexDirectory directory;
+    private final OperationSource source;
+    private final IndexResources resources;
+    private volatile int batchOperationCount;
+
+    RangeIndexer(IndexDirectory directory, OperationSource source, IndexResources resources) {
+        this.directory = directory;
+        this.source = source;
+        this.resources = resources;
+        setBatchOperationCount(resources.bufferBytes() / INITIAL_BYTES_PER_OPERATION);
+    }
+
+    int getBatchOperationCount() {
+        return batchOperationCount;
+    }
+
+    /** Indexes the operations after {@code base}, up to {@code toSeqNo}. */
+    Result indexRange(IndexSnapshot base, long toSeqNo, SegmentReferences references) throws IOException {
+        long length = toSeqNo - base.maxSeqNo;
+        long partLength = Math.ceilDiv(length, Math.max(1, Math.round((double) length / batchOperationCount)));
+        List<Part> parts = new ArrayList<>();
+        for (long first = base.maxSeqNo + 1; first <= toSeqNo; first += partLength) {
+            parts.add(new Part(first, Math.min(toSeqNo, first + partLength - 1), references));
+        }
+        List<Result> results = new TaskExecutor(resources.helpers())
+                .invokeAll(parts.stream()
+                        .<Callable<Result>>map(part -> () -> indexPart(part, base.dynamicFields))
+                        .toList());
+        List<SegmentLeaf> segments = new ArrayList<>();
+        LongArrayList deletedSeqNos = new LongArrayList();
+        List<FieldMapping> fields = base.dynamicFields;
+        for (int index = 0; index < parts.size(); index++) {
+            Result result = results.get(index);
+            // A part that added no field is what sequential indexing gives. So is the first part that added any.
+            if (result.dynamicFields.size() > base.dynamicFields.size()) {
+                if (fields.size() > base.dynamicFields.size()) {
+                    for (SegmentLeaf discarded : result.segments) {
+                        directory.deleteFile(discarded.getInfo().fileName());
+                    }
+                    result = indexPart(parts.get(index), fields);
+                }
+                fields = result.dynamicFields;
+            }
+            segments.addAll(result.segments);
+            deletedSeqNos.addAll(result.deletedSeqNos);
+        }
+        return new Result(segments, deletedSeqNos, fields);
+    }
+
+    private record Part(long firstSeqNo, long lastSeqNo, SegmentReferences references) {}
+
+    /** Builds one segment, or several if the memory limit is reached. */
+    private Result indexPart(Part part, List<FieldMapping> initialFields) throws IOException {
+        OperationCursor cursor = new OperationCursor(source, part.firstSeqNo, part.lastSeqNo);
+        List<SegmentLeaf> segments = new ArrayList<>();
+        LongArrayList deletedSeqNos = new LongArrayList();
+        List<FieldMapping> fields = initialFields;
+        while (cursor.hasOperation()) {
+            try (SegmentBuilder builder = new SegmentBuilder(resources.bufferBytes())) {
+                OperationParser parser = new OperationParser(
+                        source::getMapping, fields, source.getFieldLimit(), builder, deletedSeqNos::add);
+                long firstSeqNo = cursor.getNextSeqNo();
+                int operationCount = parseOperations(cursor, parser, builder);
+                fields = parser.getDynamicFields();
+                if (2 * operationCount >= batchOperationCount || builder.getMemoryRatio() > TARGET_MEMORY_RATIO) {
+                    setBatchOperationCount((long) (operationCount * TARGET_MEMORY_RATIO / builder.getMemoryRatio()));
+                }
+                if (builder.getDocumentCount() > 0) {
+                    segments.add(part.references.addReference(directory.writeSegment(
+                            builder.getDocumentCount(), firstSeqNo, cursor.getNextSeqNo() - 1, builder::writeFields)));
+                }
+            }
+        }
+        return new Result(segments, deletedSeqNos, fields);
+    }
+
+    private static int parseOperations(OperationCursor cursor, OperationParser parser, SegmentBuilder builder) {
+        int operationCount = 0;
+        do {
+            cursor.parseNextOperation(parser);
+            operationCount++;
+        } while (builder.getMemoryRatio() < 1 && cursor.hasOperation());
+        return operationCount;
+    }
+
+    private void setBatchOperationCount(long operationCount) {
+        batchOperationCount = Math.clamp(operationCount, MIN_BATCH_OPERATIONS, MAX_BATCH_OPERATIONS);
+    }
+}

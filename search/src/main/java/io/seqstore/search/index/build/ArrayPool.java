@@ -1,0 +1,76 @@
+package io.seqstore.search.index.build;
+
+import java.lang.reflect.Array;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/** Reusable primitive arrays whose lengths are powers of two. Their initial contents are unspecified. */
+final class ArrayPool<A> {
+    private static final int MIN_LENGTH = 32;
+
+    private final IntFunction<A> allocator;
+    private final int elementBytes;
+    private final List<ArrayDeque<A>> freeArrays =
+            Stream.generate(() -> new ArrayDeque<A>()).limit(Integer.SIZE).toList();
+    private final Set<A> usedArrays = Collections.newSetFromMap(new IdentityHashMap<>());
+    private long usedBytes;
+    private long freeBytes;
+
+    ArrayPool(IntFunction<A> allocator, int elementBytes) {
+        this.allocator = allocator;
+        this.elementBytes = elementBytes;
+    }
+
+    A acquireArray(int minimumLength) {
+        int exponent = getExponent(Math.max(minimumLength, MIN_LENGTH));
+        A array = freeArrays.get(exponent).pollLast();
+        if (array == null) {
+            array = allocator.apply(1 << exponent);
+        } else {
+            freeBytes -= (long) elementBytes << exponent;
+        }
+        usedBytes += (long) elementBytes << exponent;
+        usedArrays.add(array);
+        return array;
+    }
+
+    /** Releases {@code array} and returns a longer copy. */
+    @SuppressWarnings("SuspiciousSystemArraycopy") // A is always an array type.
+    A growArray(A array, int minimumLength) {
+        A grown = acquireArray(minimumLength);
+        System.arraycopy(array, 0, grown, 0, Array.getLength(array));
+        releaseArray(array);
+        return grown;
+    }
+
+    void releaseArray(A array) {
+        int exponent = getExponent(Array.getLength(array));
+        usedArrays.remove(array);
+        freeArrays.get(exponent).addLast(array);
+        usedBytes -= (long) elementBytes << exponent;
+        freeBytes += (long) elementBytes << exponent;
+    }
+
+    /** Releases every array, then drops the longest ones until at most {@code maxFreeBytes} remain. */
+    void releaseAll(long maxFreeBytes) {
+        List.copyOf(usedArrays).forEach(this::releaseArray);
+        for (int exponent = Integer.SIZE - 1; freeBytes > maxFreeBytes; exponent--) {
+            while (freeBytes > maxFreeBytes && freeArrays.get(exponent).poll() != null) {
+                freeBytes -= (long) elementBytes << exponent;
+            }
+        }
+    }
+
+    long getUsedBytes() {
+        return usedBytes;
+    }
+
+    private static int getExponent(int length) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(length - 1);
+    }
+}

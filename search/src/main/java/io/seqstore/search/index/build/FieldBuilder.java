@@ -1,0 +1,91 @@
+package io.seqstore.search.index.build;
+
+import io.seqstore.search.index.format.ColumnWriter;
+import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.FieldLayout;
+import io.seqstore.search.index.format.SegmentWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one field of a segment. This base class records which document each column value belongs to. */
+abstract class FieldBuilder {
+    final BuildBuffers buffers;
+    final SegmentBuilder segment;
+    int valueCount;
+
+    /** Null while each value's index equals its document. */
+    private int @Nullable [] documents;
+
+    FieldBuilder(SegmentBuilder segment) {
+        this.segment = segment;
+        buffers = segment.buffers;
+    }
+
+    abstract FieldLayout getLayout();
+
+    /** Writes the terms, if the layout has any, then adds the values to the column writer. */
+    abstract FieldEntry.Terms writeValues(SegmentWriter writer) throws IOException;
+
+    /** Assigns the next value to the current document and returns the value's index. */
+    final int appendValue() {
+        if (documents != null || segment.getDocumentCount() != valueCount) {
+            recordDocument();
+        }
+        return valueCount++;
+    }
+
+    final int getDocument(int valueIndex) {
+        return documents == null ? valueIndex : documents[valueIndex];
+    }
+
+    /** Assigns the value at {@code valueIndex} to {@code document}, while duplicates are being removed. */
+    final void setDocument(int valueIndex, int document) {
+        if (documents != null) {
+            documents[valueIndex] = document;
+        }
+    }
+
+    /** Returns the index after the last value of the document whose first value is at {@code start}. */
+    final int findDocumentEnd(int start) {
+        int end = start + 1;
+        while (documents != null && end < valueCount && documents[end] == documents[start]) {
+            end++;
+        }
+        return end;
+    }
+
+    final int countDocuments() {
+        int repeatCount = 0;
+        for (int index = 1; documents != null && index < valueCount; index++) {
+            repeatCount += documents[index] == documents[index - 1] ? 1 : 0;
+        }
+        return valueCount - repeatCount;
+    }
+
+    final void writeField(String name, SegmentWriter writer) throws IOException {
+        if (valueCount == 0) {
+            return;
+        }
+        FieldEntry.Terms terms = writeValues(writer);
+        ColumnWriter column = writer.getColumnWriter();
+        FieldEntry.Column values = column.finishColumn();
+        int documentCount = countDocuments();
+        if (documentCount != valueCount || documentCount != segment.getDocumentCount()) {
+            for (int index = 0; index < valueCount; index++) {
+                column.addValue(getDocument(index));
+            }
+        }
+        writer.addField(new FieldEntry(name, getLayout(), terms, values, column.finishColumn(), documentCount));
+    }
+
+    private void recordDocument() {
+        if (documents == null) {
+            documents = buffers.ints.acquireArray(valueCount + 1);
+            Arrays.setAll(documents, index -> index);
+        } else if (valueCount == documents.length) {
+            documents = buffers.ints.growArray(documents, valueCount + 1);
+        }
+        documents[valueCount] = segment.getDocumentCount();
+    }
+}

@@ -1,0 +1,64 @@
+package io.seqstore.search.index.build;
+
+import io.seqstore.search.index.document.DocumentSink;
+import io.seqstore.search.index.format.SegmentWriter;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** Collects the documents of one segment. It is confined to its thread, which may have one open builder at a time. */
+public final class SegmentBuilder implements DocumentSink, AutoCloseable {
+    final BuildBuffers buffers = BuildBuffers.getForCurrentThread();
+
+    private final Map<String, FieldBuilder> fields = new LinkedHashMap<>();
+    private final long memoryLimitBytes;
+    private int documentCount;
+
+    public SegmentBuilder(long memoryLimitBytes) {
+        this.memoryLimitBytes = memoryLimitBytes;
+    }
+
+    @Override
+    public LongConsumer getLongConsumer(FieldMapping field) {
+        return (LongConsumer) fields.computeIfAbsent(field.getIndexedName(), _ -> new NumericFieldBuilder(this));
+    }
+
+    @Override
+    public BytesConsumer getBytesConsumer(FieldMapping field) {
+        return (BytesConsumer) fields.computeIfAbsent(
+                field.getIndexedName(),
+                _ -> field.kind() == FieldKind.TEXT
+                        ? new TextFieldBuilder(this, field)
+                        : new KeywordFieldBuilder(this));
+    }
+
+    @Override
+    public void finishDocument() {
+        documentCount++;
+    }
+
+    /** Returns the number of finished documents, which is also the number of the current one. */
+    public int getDocumentCount() {
+        return documentCount;
+    }
+
+    /** Returns the used fraction of the memory limit. Writing needs about as much memory again as collecting. */
+    public double getMemoryRatio() {
+        return 2.0 * buffers.getUsedBytes() / memoryLimitBytes;
+    }
+
+    /** Writes the fields. Call it at most once. */
+    public void writeFields(SegmentWriter writer) throws IOException {
+        for (Map.Entry<String, FieldBuilder> field : fields.entrySet()) {
+            field.getValue().writeField(field.getKey(), writer);
+        }
+    }
+
+    @Override
+    public void close() {
+        buffers.releaseAll(memoryLimitBytes);
+    }
+}

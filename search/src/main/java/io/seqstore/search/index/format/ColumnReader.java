@@ -1,0 +1,114 @@
+package io.seqstore.search.index.format;
+
+import java.nio.ByteBuffer;
+import org.apache.lucene.util.FixedBitSet;
+
+/** Random access to a column. It caches one block header, so it is not thread-safe. */
+public final class ColumnReader {
+    public static final int BLOCK_SHIFT = 10;
+    public static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
+
+    private static final int HEADER_BYTES = 22;
+
+    private final SegmentData segment;
+    private final ByteBuffer data;
+    private final int headersOffset;
+    private final int valueCount;
+    private int blockIndex = -1;
+    private long minimum;
+    private long mask;
+    private int dataOffset;
+    private int bitWidth;
+    private int shift;
+
+    public ColumnReader(SegmentData segment, FieldEntry.Column column) {
+        data = segment.data;
+        headersOffset = column.headersOffset();
+        valueCount = column.valueCount();
+        this.segment = segment;
+        if (valueCount > 0) {
+            segment.verifyRange(headersOffset, Math.ceilDiv(valueCount, BLOCK_SIZE) * HEADER_BYTES);
+        }
+    }
+
+    public long getValue(int index) {
+        if (index >>> BLOCK_SHIFT != blockIndex) {
+            loadBlock(index >>> BLOCK_SHIFT);
+        }
+        return getValueInBlock(index);
+    }
+
+    public long getBlockMinimum(int block) {
+        return data.getLong(headersOffset + block * HEADER_BYTES);
+    }
+
+    public long getBlockMaximum(int block) {
+        return data.getLong(headersOffset + block * HEADER_BYTES + Long.BYTES);
+    }
+
+    /** Copies {@code count} consecutive values, from index {@code start}, into {@code target}. */
+    public void readValues(int start, int count, long[] target, int targetOffset) {
+        int end = start + count;
+        for (int blockStart = start; blockStart < end; blockStart = (blockIndex + 1) << BLOCK_SHIFT) {
+            loadBlock(blockStart >>> BLOCK_SHIFT);
+            int blockEnd = Math.min(end, (blockIndex + 1) << BLOCK_SHIFT);
+            for (int index = blockStart; index < blockEnd; index++) {
+                target[targetOffset - start + index] = getValueInBlock(index);
+            }
+        }
+    }
+
+    /** Sets bit {@code index - bitOffset} for each index in {@code [start, end)} with a value in {@code [lower, upper]}. */
+    public void matchRange(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
+        for (int wordStart = start; wordStart < end && lower <= upper; wordStart = (wordStart | 63) + 1) {
+            int wordEnd = Math.min(end, (wordStart | 63) + 1);
+            loadBlock(wordStart >>> BLOCK_SHIFT);
+            long word = 0;
+            for (int index = wordStart; index < wordEnd; index++) {
+                // The sign bit is the borrow of an unsigned subtraction, which needs no branch.
+                long distance = getValueInBlock(index) - lower;
+                long width = upper - lower;
+                long borrow = (~width & distance) | ((~width | distance) & (width - distance));
+                word |= (~borrow >>> 63) << (index - wordStart);
+            }
+            if (word != 0) {
+                matches.orMask(wordStart - bitOffset, word, wordEnd - wordStart);
+            }
+        }
+    }
+
+    /** In an ascending column, returns the first index from {@code start} with at least {@code value}, or the count. */
+    public int findCeilingIndex(int start, long value) {
+        int low = start;
+        int high = start;
+        for (int step = 1; high < valueCount && getValue(high) < value; step *= 2) {
+            low = high + 1;
+            high = (int) Math.min(valueCount, (long) high + step);
+        }
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getValue(middle) < value) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private long getValueInBlock(int index) {
+        return minimum
+                + ((SegmentInput.readPacked(data, dataOffset, index & (BLOCK_SIZE - 1), bitWidth) & mask) << shift);
+    }
+
+    private void loadBlock(int block) {
+        int headerOffset = headersOffset + block * HEADER_BYTES;
+        blockIndex = block;
+        minimum = data.getLong(headerOffset);
+        dataOffset = data.getInt(headerOffset + 16);
+        bitWidth = data.get(headerOffset + 20);
+        shift = data.get(headerOffset + 21);
+        mask = SegmentInput.getMask(bitWidth);
+        segment.verifyRange(dataOffset, Math.min(headersOffset - dataOffset, BLOCK_SIZE / Byte.SIZE * bitWidth));
+    }
+}

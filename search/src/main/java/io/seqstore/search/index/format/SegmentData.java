@@ -1,0 +1,94 @@
+package io.seqstore.search.index.format;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.WireReader;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+
+/**
+ * The bytes of a segment file. Thread-safe. Readers verify each page before its first use, so corrupt bytes are not
+ * served, and opening a segment does not read all of it.
+ */
+public final class SegmentData {
+    static final int MAGIC = 0x47455351;
+    static final int FORMAT_VERSION = 1;
+    static final int PAGE_SHIFT = 14;
+    static final int PAGE_BYTES = 1 << PAGE_SHIFT;
+
+    private static final int TRAILER_BYTES = 12;
+
+    final ByteBuffer data;
+
+    private final Function<String, CorruptDataException> corruptionReporter;
+    private final int contentBytes;
+
+    /** Shared without synchronization: a lost update only repeats a verification. */
+    private final boolean[] verifiedPages;
+
+    /** {@code corruptionReporter} receives the description of a defect, and returns the exception to throw. */
+    public SegmentData(ByteBuffer data, Function<String, CorruptDataException> corruptionReporter) {
+        this.data = data.order(ByteOrder.LITTLE_ENDIAN);
+        this.corruptionReporter = corruptionReporter;
+        int trailerOffset = data.limit() - TRAILER_BYTES;
+        contentBytes = trailerOffset < 0 ? 0 : data.getInt(trailerOffset);
+        int pageCount = Math.ceilDiv(contentBytes, PAGE_BYTES);
+        if (contentBytes < Integer.BYTES
+                || contentBytes + pageCount * Integer.BYTES != trailerOffset
+                || data.getInt(trailerOffset + 4) != FORMAT_VERSION
+                || data.getInt(trailerOffset + 8) != MAGIC) {
+            throw corruptionReporter.apply("no trailer of formatVersion=" + FORMAT_VERSION);
+        }
+        verifiedPages = new boolean[pageCount];
+    }
+
+    public int getSizeBytes() {
+        return data.limit();
+    }
+
+    /** Decodes the field directory. */
+    public List<FieldEntry> readFields() {
+        int end = contentBytes - Integer.BYTES;
+        verifyRange(end, Integer.BYTES);
+        int offset = data.getInt(end);
+        verifyRange(offset, end - offset);
+        byte[] directory = new byte[end - offset];
+        data.get(offset, directory);
+        return new WireReader(directory).readList(FieldEntry::readFrom);
+    }
+
+    /** Makes readers verify every page again, since a page can be evicted and read back damaged. */
+    public void expireVerification() {
+        Arrays.fill(verifiedPages, false);
+    }
+
+    public void verifyAllPages() {
+        expireVerification();
+        verifyRange(0, contentBytes);
+    }
+
+    void verifyRange(int offset, int length) {
+        int lastPage = (offset + length - 1) >> PAGE_SHIFT;
+        int page = offset >> PAGE_SHIFT;
+        do {
+            if (!verifiedPages[page]) {
+                verifyPage(page);
+            }
+        } while (page++ < lastPage);
+    }
+
+    private void verifyPage(int page) {
+        int offset = page << PAGE_SHIFT;
+        CRC32C checksum = new CRC32C();
+        checksum.update(data.slice(offset, Math.min(PAGE_BYTES, contentBytes - offset)));
+        int expected = data.getInt(contentBytes + page * Integer.BYTES);
+        if ((int) checksum.getValue() != expected) {
+            throw corruptionReporter.apply(
+                    "checksum=" + (int) checksum.getValue() + " at offset=" + offset + ", expected " + expected);
+        }
+        verifiedPages[page] = true;
+    }
+}

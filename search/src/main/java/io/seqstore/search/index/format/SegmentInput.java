@@ -1,0 +1,52 @@
+package io.seqstore.search.index.format;
+
+import java.nio.ByteBuffer;
+
+/** A cursor over a mapped segment. Word loads may pass the end of a value, since the file's trailer always follows. */
+final class SegmentInput {
+    private static final int MAX_UNALIGNED_BITS = 56;
+
+    final ByteBuffer data;
+    int offset;
+
+    SegmentInput(ByteBuffer data) {
+        this.data = data;
+    }
+
+    /** Returns the packed width for values whose bitwise union is {@code union}. One word load reads any such value. */
+    static int getBitWidth(long union) {
+        int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(union);
+        return bitWidth > MAX_UNALIGNED_BITS ? Long.SIZE : bitWidth;
+    }
+
+    static long getMask(int bitWidth) {
+        return bitWidth == Long.SIZE ? -1 : (1L << bitWidth) - 1;
+    }
+
+    static int getPackedBytes(int count, int bitWidth) {
+        return (int) (((long) count * bitWidth + 7) >>> 3);
+    }
+
+    /** Returns the packed value at {@code index} in its low bits; the caller applies the mask. */
+    static long readPacked(ByteBuffer data, int packedOffset, int index, int bitWidth) {
+        int bitIndex = index * bitWidth;
+        return data.getLong(packedOffset + (bitIndex >>> 3)) >>> (bitIndex & 7);
+    }
+
+    int readByte() {
+        return data.get(offset++) & 0xFF;
+    }
+
+    int readInt() {
+        offset += Integer.BYTES;
+        return data.getInt(offset - Integer.BYTES);
+    }
+
+    /** Decodes LEB128 without a branch on its length. */
+    int readVarInt() {
+        long word = data.getLong(offset);
+        long stopBits = ~word & 0x8080808080L;
+        offset += (Long.numberOfTrailingZeros(stopBits) >>> 3) + 1;
+        return (int) Long.compress(word & (stopBits ^ (stopBits - 1)), 0x7F7F7F7F7FL);
+    }
+}

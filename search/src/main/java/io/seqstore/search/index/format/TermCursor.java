@@ -1,0 +1,207 @@
+package io.seqstore.search.index.format;
+
+import io.seqstore.common.wire.LittleEndian;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.lucene.index.BaseTermsEnum;
+import org.apache.lucene.index.ImpactsEnum;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermState;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates and seeks the terms of one field, by bytes or by ordinal. */
+public final class TermCursor extends BaseTermsEnum {
+    static final int BLOCK_SIZE = 32;
+    static final int LENGTH_ESCAPE = 15;
+
+    private static final int INDEX_ENTRY_BYTES = 16;
+    private static final int COPY_BYTES = 2 * Long.BYTES;
+
+    final TermEntry entry = new TermEntry();
+
+    private final SegmentData segment;
+    private final ByteBuffer data;
+    private final SegmentInput input;
+    private final boolean text;
+    private final int indexOffset;
+    private final int termCount;
+    private final BytesRef term = new BytesRef(64);
+
+    /** False after a seek by term state, which leaves {@link #input} where it was. */
+    private boolean positioned = true;
+
+    public TermCursor(SegmentData segment, FieldEntry field) {
+        this.segment = segment;
+        data = segment.data;
+        input = new SegmentInput(data);
+        text = field.layout() == FieldLayout.TEXT;
+        indexOffset = field.terms().indexOffset();
+        termCount = field.terms().termCount();
+    }
+
+    /** Returns the term with {@code ordinal}, which is valid until the cursor moves. */
+    public BytesRef readTerm(long ordinal) {
+        seekExact(ordinal);
+        return term;
+    }
+
+    /** Returns the ordinal of {@code target}, or {@code -insertionPoint - 1}. */
+    public int findOrdinal(BytesRef target) {
+        return switch (seekCeil(target)) {
+            case FOUND -> entry.ordinal;
+            case NOT_FOUND -> -entry.ordinal - 1;
+            case END -> -termCount - 1;
+        };
+    }
+
+    @Override
+    public @Nullable BytesRef next() {
+        if (entry.ordinal + 1 >= termCount) {
+            return null;
+        }
+        if (positioned) {
+            readNextTerm();
+        } else {
+            seekExact(entry.ordinal + 1L);
+        }
+        return term;
+    }
+
+    @Override
+    public SeekStatus seekCeil(BytesRef target) {
+        byte[] firstBytes = Arrays.copyOfRange(target.bytes, target.offset, target.offset + Long.BYTES);
+        long targetKey = TermBytes.getSortKey(firstBytes, 0, target.length);
+        int low = 0;
+        int high = (termCount - 1) / BLOCK_SIZE;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            int order = Long.compare(data.getLong(getIndexEntryOffset(middle)), targetKey);
+            if (order == 0) {
+                seekExact((long) middle * BLOCK_SIZE);
+                order = term.compareTo(target);
+            }
+            if (order <= 0) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        moveBeforeBlock(low);
+        while (next() != null) {
+            int order = getSortKey() < targetKey ? -1 : term.compareTo(target);
+            if (order >= 0) {
+                return order == 0 ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
+            }
+        }
+        return SeekStatus.END;
+    }
+
+    @Override
+    public void seekExact(long ordinal) {
+        int block = (int) ordinal / BLOCK_SIZE;
+        if (!positioned || entry.ordinal > ordinal || entry.ordinal < block * BLOCK_SIZE) {
+            moveBeforeBlock(block);
+        }
+        while (entry.ordinal < ordinal) {
+            readNextTerm();
+        }
+    }
+
+    @Override
+    public void seekExact(BytesRef target, TermState state) {
+        entry.copyFrom(state);
+        term.bytes = ArrayUtil.grow(term.bytes, target.length + COPY_BYTES);
+        System.arraycopy(target.bytes, target.offset, term.bytes, 0, target.length);
+        term.length = target.length;
+        positioned = false;
+    }
+
+    @Override
+    public TermState termState() {
+        return entry.clone();
+    }
+
+    @Override
+    public BytesRef term() {
+        return term;
+    }
+
+    @Override
+    public long ord() {
+        return entry.ordinal;
+    }
+
+    @Override
+    public int docFreq() {
+        return entry.documentCount;
+    }
+
+    @Override
+    public long totalTermFreq() {
+        return entry.occurrenceCount;
+    }
+
+    @Override
+    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
+        PostingsCursor cursor =
+                reuse instanceof PostingsCursor reused && equals(reused.terms) ? reused : new PostingsCursor(this);
+        return cursor.reset();
+    }
+
+    @Override
+    public ImpactsEnum impacts(int flags) {
+        return new PostingsCursor(this).reset();
+    }
+
+    PostingsBlock createPostingsBlock() {
+        return new PostingsBlock(segment, text);
+    }
+
+    long getSortKey() {
+        return TermBytes.getSortKey(term.bytes, 0, term.length);
+    }
+
+    private void moveBeforeBlock(int block) {
+        entry.ordinal = block * BLOCK_SIZE - 1;
+        positioned = true;
+    }
+
+    private int getIndexEntryOffset(int block) {
+        int offset = indexOffset + block * INDEX_ENTRY_BYTES;
+        segment.verifyRange(offset, INDEX_ENTRY_BYTES);
+        return offset;
+    }
+
+    private void loadBlock(int block) {
+        int entryOffset = getIndexEntryOffset(block);
+        int blockOffset = data.getInt(entryOffset + Long.BYTES);
+        segment.verifyRange(blockOffset, data.getInt(entryOffset + Long.BYTES + Integer.BYTES));
+        input.offset = blockOffset;
+        entry.postingsOffset = blockOffset - input.readVarInt();
+        entry.postingsLength = 0;
+    }
+
+    private void readNextTerm() {
+        if ((entry.ordinal + 1) % BLOCK_SIZE == 0) {
+            loadBlock((entry.ordinal + 1) / BLOCK_SIZE);
+        }
+        int lengths = input.readByte();
+        int prefixLength = lengths >>> 4 == LENGTH_ESCAPE ? input.readVarInt() : lengths >>> 4;
+        int suffixLength = (lengths & 15) == LENGTH_ESCAPE ? input.readVarInt() : lengths & 15;
+        term.length = prefixLength + suffixLength;
+        if (term.bytes.length < term.length + COPY_BYTES) {
+            term.bytes = ArrayUtil.grow(term.bytes, term.length + COPY_BYTES);
+        }
+        int copied = 0;
+        do {
+            LittleEndian.putLong(term.bytes, prefixLength + copied, data.getLong(input.offset + copied));
+            LittleEndian.putLong(
+                    term.bytes, prefixLength + copied + Long.BYTES, data.getLong(input.offset + copied + Long.BYTES));
+            copied += COPY_BYTES;
+        } while (copied < suffixLength);
+        input.offset += suffixLength;
+        entry.readNextEntry(input, text);
+    }
+}

@@ -1,0 +1,179 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.SegmentData;
+import io.seqstore.search.index.format.TermCursor;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+
+/** Presents a {@link ColumnCursor} as each of Lucene's doc values classes, which share no public base class. */
+final class DocValuesAdapters {
+    private DocValuesAdapters() {}
+
+    static SortedNumericDocValues createNumericValues(SegmentData data, FieldEntry field) {
+        ColumnCursor cursor = new ColumnCursor(data, field);
+        if (field.isSingleValued()) {
+            return DocValues.singleton(cursor);
+        }
+        return new SortedNumericDocValues() {
+            @Override
+            public int docValueCount() {
+                return cursor.getValueCount();
+            }
+
+            @Override
+            public long nextValue() {
+                return cursor.readNextValue();
+            }
+
+            @Override
+            public int docID() {
+                return cursor.docID();
+            }
+
+            @Override
+            public int nextDoc() {
+                return cursor.nextDoc();
+            }
+
+            @Override
+            public int advance(int target) {
+                return cursor.advance(target);
+            }
+
+            @Override
+            public boolean advanceExact(int target) {
+                return cursor.advanceExact(target);
+            }
+
+            @Override
+            public long cost() {
+                return cursor.cost();
+            }
+        };
+    }
+
+    static SortedSetDocValues createTermValues(SegmentData data, FieldEntry field) {
+        if (field.isSingleValued()) {
+            return DocValues.singleton(createSingleTermValues(data, field));
+        }
+        ColumnCursor cursor = new ColumnCursor(data, field);
+        TermCursor terms = new TermCursor(data, field);
+        return new SortedSetDocValues() {
+            @Override
+            public long getValueCount() {
+                return field.terms().termCount();
+            }
+
+            @Override
+            public BytesRef lookupOrd(long ordinal) {
+                return terms.readTerm(ordinal);
+            }
+
+            @Override
+            public long lookupTerm(BytesRef term) {
+                return terms.findOrdinal(term);
+            }
+
+            @Override
+            public TermsEnum termsEnum() {
+                return new TermCursor(data, field);
+            }
+
+            @Override
+            public int docValueCount() {
+                return cursor.getValueCount();
+            }
+
+            @Override
+            public long nextOrd() {
+                return cursor.readNextValue();
+            }
+
+            @Override
+            public int docID() {
+                return cursor.docID();
+            }
+
+            @Override
+            public int nextDoc() {
+                return cursor.nextDoc();
+            }
+
+            @Override
+            public int advance(int target) {
+                return cursor.advance(target);
+            }
+
+            @Override
+            public boolean advanceExact(int target) {
+                return cursor.advanceExact(target);
+            }
+
+            @Override
+            public long cost() {
+                return cursor.cost();
+            }
+        };
+    }
+
+    private static SortedDocValues createSingleTermValues(SegmentData data, FieldEntry field) {
+        ColumnCursor cursor = new ColumnCursor(data, field);
+        TermCursor terms = new TermCursor(data, field);
+        return new SortedDocValues() {
+            @Override
+            public int getValueCount() {
+                return field.terms().termCount();
+            }
+
+            @Override
+            public BytesRef lookupOrd(int ordinal) {
+                return terms.readTerm(ordinal);
+            }
+
+            @Override
+            public int lookupTerm(BytesRef term) {
+                return terms.findOrdinal(term);
+            }
+
+            @Override
+            public TermsEnum termsEnum() {
+                return new TermCursor(data, field);
+            }
+
+            @Override
+            public int ordValue() {
+                return (int) cursor.longValue();
+            }
+
+            @Override
+            public int docID() {
+                return cursor.docID();
+            }
+
+            @Override
+            public int nextDoc() {
+                return cursor.nextDoc();
+            }
+
+            @Override
+            public int advance(int target) {
+                return cursor.advance(target);
+            }
+
+            @Override
+            public boolean advanceExact(int target) {
+                return cursor.advanceExact(target);
+            }
+
+            @Override
+            public long cost() {
+                return cursor.cost();
+            }
+        };
+    }
+}

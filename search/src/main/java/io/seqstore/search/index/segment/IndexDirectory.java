@@ -1,0 +1,134 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.index.format.SegmentData;
+import io.seqstore.search.index.format.SegmentWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one search index. Thread-safe. Once {@link #close} returns, no task that is still running creates,
+ * renames or deletes a file, so the directory can be deleted or opened again at once.
+ */
+public final class IndexDirectory {
+    private final Path path;
+    private volatile @Nullable CorruptDataException corruption;
+    private boolean created;
+    private volatile boolean closed;
+
+    public IndexDirectory(Path path) {
+        this.path = path;
+    }
+
+    /** Writes a new segment, without syncing it, and opens it. */
+    public SegmentLeaf writeSegment(
+            int documentCount, long firstSeqNo, long lastSeqNo, IOConsumer<SegmentWriter> fields) throws IOException {
+        String fileName =
+                firstSeqNo + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".search";
+        try (OutputStream stream = createFile(fileName)) {
+            SegmentWriter writer = new SegmentWriter(stream);
+            fields.accept(writer);
+            writer.finishSegment();
+        } catch (IOException e) {
+            deleteFile(fileName);
+            throw e;
+        }
+        return openSegment(new SegmentInfo(fileName, documentCount, firstSeqNo, lastSeqNo), null);
+    }
+
+    public SegmentLeaf openSegment(SegmentInfo info, @Nullable FixedBitSet liveDocuments) throws IOException {
+        Arena arena = Arena.ofShared();
+        try (FileChannel channel = FileChannel.open(path.resolve(info.fileName()))) {
+            ByteBuffer bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                    .asByteBuffer();
+            SegmentData data = new SegmentData(bytes, defect -> reportCorruption(info.fileName(), defect));
+            return new SegmentLeaf(new Segment(info, data, arena), liveDocuments);
+        } catch (NoSuchFileException _) {
+            throw reportCorruption(info.fileName(), "it is missing");
+        } catch (CorruptDataException e) {
+            arena.close();
+            throw e;
+        }
+    }
+
+    /** Returns null if the file does not exist. */
+    public byte @Nullable [] readFile(String fileName) throws IOException {
+        return Files.exists(path.resolve(fileName)) ? Files.readAllBytes(path.resolve(fileName)) : null;
+    }
+
+    /** Replaces the file atomically and durably. */
+    public void replaceFile(String fileName, byte[] contents) throws IOException {
+        String temporaryName = fileName + ".tmp";
+        try (OutputStream stream = createFile(temporaryName)) {
+            stream.write(contents);
+        }
+        syncFile(temporaryName);
+        synchronized (this) {
+            ensureOpen();
+            Files.move(path.resolve(temporaryName), path.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+        }
+        IOUtils.fsync(path, true);
+    }
+
+    public void syncFile(String fileName) throws IOException {
+        IOUtils.fsync(path.resolve(fileName), false);
+    }
+
+    /** A deleted segment stays readable through its mapping. */
+    public synchronized void deleteFile(String fileName) throws IOException {
+        ensureOpen();
+        Files.deleteIfExists(path.resolve(fileName));
+    }
+
+    public List<String> listFiles() throws IOException {
+        try (Stream<Path> files = Files.exists(path) ? Files.list(path) : Stream.empty()) {
+            return files.map(file -> file.getFileName().toString()).toList();
+        }
+    }
+
+    /** Records that the index must be rebuilt, and returns the exception to throw. */
+    public CorruptDataException reportCorruption(String fileName, String defect) {
+        CorruptDataException exception =
+                new CorruptDataException("search index file " + path.resolve(fileName) + " is corrupt: " + defect);
+        corruption = exception;
+        return exception;
+    }
+
+    public @Nullable CorruptDataException getCorruption() {
+        return corruption;
+    }
+
+    public void ensureOpen() {
+        if (closed) {
+            throw StoreException.ofUnavailableShard("search index " + path + " is closed");
+        }
+    }
+
+    public synchronized void close() {
+        closed = true;
+    }
+
+    private synchronized OutputStream createFile(String fileName) throws IOException {
+        ensureOpen();
+        if (!created) {
+            Files.createDirectories(path);
+            created = true;
+        }
+        return Files.newOutputStream(path.resolve(fileName));
+    }
+}

@@ -1,0 +1,80 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.search.index.format.FieldMerger;
+import java.util.List;
+
+/**
+ * Chooses adjacent segments to merge, which keeps segments in sequence order and, for logs, narrow in time. A merge must
+ * multiply the size of its largest input, so a document from a full batch is rewritten about once.
+ */
+public record MergeSelector(long maxSegmentBytes) {
+    private static final int MIN_INPUT_COUNT = 12;
+    private static final int MAX_INPUT_COUNT = FieldMerger.MAX_INPUT_COUNT / 2;
+    private static final int MIN_GROWTH_FACTOR = 6;
+
+    /** Applies where the next segment would not fit, so that the inputs cannot become part of a better merge. */
+    private static final int MIN_FINAL_GROWTH_FACTOR = 3;
+
+    /** Smaller segments count as this size, because the fixed costs of a merge dominate. */
+    private static final long FLOOR_BYTES = 32 << 10;
+
+    /** Bounds the documents of a segment, and with them the heap that its merge needs. */
+    private static final long MIN_BYTES_PER_DOCUMENT = 32;
+
+    /** Returns the inputs of the cheapest worthwhile merge, or an empty list. */
+    public List<SegmentLeaf> selectMerge(List<SegmentLeaf> leaves) {
+        long[] sizes = leaves.stream().mapToLong(MergeSelector::getLiveBytes).toArray();
+        List<SegmentLeaf> best = List.of();
+        long bestLargestBytes = Long.MAX_VALUE;
+        for (int start = 0; start < sizes.length; start++) {
+            long totalBytes = 0;
+            long largestBytes = 0;
+            int limit = findWindowEnd(sizes, start);
+            for (int end = start + 1; end <= limit; end++) {
+                totalBytes += sizes[end - 1];
+                largestBytes = Math.max(largestBytes, sizes[end - 1]);
+                boolean worthwhile = (end - start >= MIN_INPUT_COUNT && totalBytes >= MIN_GROWTH_FACTOR * largestBytes)
+                        || (end == limit && end < sizes.length && totalBytes >= MIN_FINAL_GROWTH_FACTOR * largestBytes)
+                        || (end - start == 1 && isMostlyDeleted(leaves.get(start)));
+                if (worthwhile
+                        && (2 * largestBytes < bestLargestBytes
+                                || (largestBytes / 2 < bestLargestBytes && end - start > best.size()))) {
+                    best = leaves.subList(start, end);
+                    bestLargestBytes = largestBytes;
+                }
+            }
+        }
+        return best;
+    }
+
+    /** Returns the next inputs that can be combined or have deletions, or an empty list. */
+    public List<SegmentLeaf> selectForcedMerge(List<SegmentLeaf> leaves) {
+        long[] sizes = leaves.stream().mapToLong(MergeSelector::getLiveBytes).toArray();
+        for (int start = 0; start < sizes.length; start++) {
+            int end = findWindowEnd(sizes, start);
+            if (end - start > 1 || leaves.get(start).hasDeletions()) {
+                return leaves.subList(start, end);
+            }
+        }
+        return List.of();
+    }
+
+    private int findWindowEnd(long[] sizes, int start) {
+        int end = start + 1;
+        long totalBytes = sizes[start];
+        while (end < sizes.length && end - start < MAX_INPUT_COUNT && totalBytes + sizes[end] <= maxSegmentBytes) {
+            totalBytes += sizes[end++];
+        }
+        return end;
+    }
+
+    private static boolean isMostlyDeleted(SegmentLeaf leaf) {
+        return leaf.numDocs() == 0
+                || (leaf.numDeletedDocs() > leaf.numDocs() && leaf.getSizeBytes() > MIN_INPUT_COUNT * FLOOR_BYTES);
+    }
+
+    private static long getLiveBytes(SegmentLeaf leaf) {
+        long liveBytes = leaf.getSizeBytes() * leaf.numDocs() / leaf.maxDoc();
+        return Math.max(FLOOR_BYTES, Math.max(liveBytes, MIN_BYTES_PER_DOCUMENT * leaf.numDocs()));
+    }
+}

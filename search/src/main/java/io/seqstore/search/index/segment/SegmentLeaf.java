@@ -1,0 +1,173 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.search.index.format.ColumnReader;
+import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.FieldLayout;
+import io.seqstore.search.index.format.SegmentData;
+import io.seqstore.search.mapping.FieldCatalog;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.apache.lucene.index.DocValuesSkipper;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A segment with one immutable set of deletions, as a Lucene reader. Thread-safe and reference-counted. */
+public final class SegmentLeaf extends PlainLeafReader {
+    private static final String SEQ_NO_FIELD = FieldCatalog.SEQ_NO.getIndexedName();
+
+    final Segment segment;
+    final @Nullable FixedBitSet liveDocuments;
+
+    private final int liveCount;
+
+    /** Takes over one reference to {@code segment}. */
+    SegmentLeaf(Segment segment, @Nullable FixedBitSet liveDocuments) {
+        this.segment = segment;
+        this.liveDocuments = liveDocuments;
+        liveCount = liveDocuments == null ? segment.info.documentCount() : liveDocuments.cardinality();
+    }
+
+    public SegmentInfo getInfo() {
+        return segment.info;
+    }
+
+    public long getSizeBytes() {
+        return segment.data.getSizeBytes();
+    }
+
+    /** Call it before a search: pages that were verified long before {@code nowNanos} are then verified again. */
+    public void expireOldVerification(long nowNanos) {
+        segment.expireOldVerification(nowNanos);
+    }
+
+    /** Returns the documents that have one of the ascending {@code seqNos}. */
+    public int[] findDocuments(long[] seqNos) {
+        int start = findCeilingIndex(seqNos, segment.info.firstSeqNo());
+        int end = findCeilingIndex(seqNos, segment.info.lastSeqNo() + 1);
+        int[] documents = new int[end - start];
+        if (start == end) {
+            return documents;
+        }
+        ColumnReader column = new ColumnReader(
+                segment.data, Objects.requireNonNull(findField(SEQ_NO_FIELD)).values());
+        int count = 0;
+        int document = 0;
+        for (int index = start; index < end; index++) {
+            // Each later document has a higher seqNo, which gives a bound that is exact in a segment without gaps.
+            long lowerBound = maxDoc() - 1 - (segment.info.lastSeqNo() - seqNos[index]);
+            document = column.findCeilingIndex((int) Math.max(document, lowerBound), seqNos[index]);
+            if (document < maxDoc() && column.getValue(document) == seqNos[index]) {
+                documents[count++] = document;
+            }
+        }
+        return Arrays.copyOf(documents, count);
+    }
+
+    /** Returns a new reference to a reader in which {@code documents} are deleted too. */
+    public SegmentLeaf withDeletions(int[] documents) {
+        if (documents.length == 0) {
+            incRef();
+            return this;
+        }
+        FixedBitSet remaining = copyLiveDocuments();
+        for (int document : documents) {
+            remaining.clear(document);
+        }
+        segment.incRef();
+        return new SegmentLeaf(segment, remaining);
+    }
+
+    public FixedBitSet copyLiveDocuments() {
+        if (liveDocuments != null) {
+            return liveDocuments.clone();
+        }
+        FixedBitSet all = new FixedBitSet(maxDoc());
+        all.set(0, maxDoc());
+        return all;
+    }
+
+    /** Returns the ordinals of a keyword field, or null unless every document has exactly one. */
+    public @Nullable NumericDocValues getDenseOrdinals(String name) {
+        FieldEntry field = findField(name);
+        return field != null && field.isDense() ? openField(name, FieldLayout.KEYWORD, ColumnCursor::new) : null;
+    }
+
+    @Override
+    public @Nullable Terms terms(String name) {
+        FieldEntry field = findField(name);
+        return field == null || field.terms().termCount() == 0 ? null : new SegmentTerms(segment.data, field);
+    }
+
+    @Override
+    public @Nullable SortedNumericDocValues getSortedNumericDocValues(String name) {
+        return openField(name, FieldLayout.NUMERIC, DocValuesAdapters::createNumericValues);
+    }
+
+    @Override
+    public @Nullable DocValuesSkipper getDocValuesSkipper(String name) {
+        return openField(name, FieldLayout.NUMERIC, ColumnSkipper::new);
+    }
+
+    @Override
+    public @Nullable SortedSetDocValues getSortedSetDocValues(String name) {
+        return openField(name, FieldLayout.KEYWORD, DocValuesAdapters::createTermValues);
+    }
+
+    @Override
+    public @Nullable NumericDocValues getNormValues(String name) {
+        return openField(name, FieldLayout.TEXT, ColumnCursor::new);
+    }
+
+    @Override
+    public FieldInfos getFieldInfos() {
+        return segment.getFields().infos();
+    }
+
+    @Override
+    public @Nullable Bits getLiveDocs() {
+        return liveDocuments;
+    }
+
+    @Override
+    public int numDocs() {
+        return liveCount;
+    }
+
+    @Override
+    public int maxDoc() {
+        return segment.info.documentCount();
+    }
+
+    @Override
+    public void checkIntegrity() {
+        segment.data.verifyAllPages();
+    }
+
+    @Override
+    protected void doClose() throws IOException {
+        segment.decRef();
+    }
+
+    @Nullable
+    FieldEntry findField(String name) {
+        return segment.getFields().entries().get(name);
+    }
+
+    private <T> @Nullable T openField(String name, FieldLayout layout, BiFunction<SegmentData, FieldEntry, T> factory) {
+        FieldEntry field = findField(name);
+        return field == null || field.layout() != layout ? null : factory.apply(segment.data, field);
+    }
+
+    private static int findCeilingIndex(long[] values, long value) {
+        int index = Arrays.binarySearch(values, value);
+        return index >= 0 ? index : -index - 1;
+    }
+}

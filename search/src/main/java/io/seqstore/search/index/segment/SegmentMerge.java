@@ -1,0 +1,73 @@
+package io.seqstore.search.index.segment;
+
+import com.carrotsearch.hppc.IntArrayList;
+import io.seqstore.search.index.format.DocumentMap;
+import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.FieldMerger;
+import io.seqstore.search.index.format.SegmentWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** One merge of adjacent segments. It keeps the order of documents, and drops those that are deleted at its start. */
+public final class SegmentMerge {
+    private final List<SegmentLeaf> inputs;
+    private final List<DocumentMap> documentMaps = new ArrayList<>();
+    private final int documentCount;
+
+    /** The caller keeps {@code inputs} open. */
+    public SegmentMerge(List<SegmentLeaf> inputs) {
+        this.inputs = inputs;
+        int base = 0;
+        for (SegmentLeaf input : inputs) {
+            documentMaps.add(DocumentMap.create(base, input.getLiveDocs()));
+            base += input.numDocs();
+        }
+        documentCount = base;
+    }
+
+    /** Returns the merged segment, or null if no document is live. */
+    public @Nullable SegmentLeaf writeSegment(IndexDirectory directory) throws IOException {
+        long firstSeqNo = inputs.getFirst().getInfo().firstSeqNo();
+        long lastSeqNo = inputs.getLast().getInfo().lastSeqNo();
+        return documentCount == 0
+                ? null
+                : directory.writeSegment(documentCount, firstSeqNo, lastSeqNo, this::writeFields);
+    }
+
+    /** Given the inputs' current readers, returns the merged documents that were deleted while the merge ran. */
+    public int[] findNewDeletions(List<SegmentLeaf> currentInputs) throws IOException {
+        IntArrayList deletions = new IntArrayList();
+        for (int index = 0; index < inputs.size(); index++) {
+            FixedBitSet currentLiveDocuments = currentInputs.get(index).liveDocuments;
+            if (currentLiveDocuments != null) {
+                DocumentMap documentMap = documentMaps.get(index);
+                FixedBitSet deleted = inputs.get(index).copyLiveDocuments();
+                deleted.andNot(currentLiveDocuments);
+                deleted.forEach(0, deleted.length(), 0, document -> deletions.add(documentMap.mapDocument(document)));
+            }
+        }
+        return deletions.toArray();
+    }
+
+    private void writeFields(SegmentWriter writer) throws IOException {
+        Map<String, List<FieldMerger.Input>> inputsByField = new TreeMap<>();
+        for (int index = 0; index < inputs.size(); index++) {
+            Segment segment = inputs.get(index).segment;
+            segment.data.expireVerification();
+            for (FieldEntry field : segment.getFields().entries().values()) {
+                inputsByField
+                        .computeIfAbsent(field.name(), _ -> new ArrayList<>())
+                        .add(new FieldMerger.Input(segment.data, field, documentMaps.get(index)));
+            }
+        }
+        FieldMerger merger = new FieldMerger(writer, documentCount);
+        for (List<FieldMerger.Input> fieldInputs : inputsByField.values()) {
+            merger.mergeField(fieldInputs);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.FieldLayout;
+import io.seqstore.search.index.format.SegmentData;
+import io.seqstore.search.index.format.TermCursor;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+
+/** The terms of a text or keyword field in one segment. */
+final class SegmentTerms extends Terms {
+    private final SegmentData data;
+    private final FieldEntry field;
+
+    SegmentTerms(SegmentData data, FieldEntry field) {
+        this.data = data;
+        this.field = field;
+    }
+
+    @Override
+    public TermsEnum iterator() {
+        return new TermCursor(data, field);
+    }
+
+    @Override
+    public long size() {
+        return field.terms().termCount();
+    }
+
+    @Override
+    public long getSumTotalTermFreq() {
+        return field.terms().occurrenceCount();
+    }
+
+    @Override
+    public long getSumDocFreq() {
+        return field.terms().postingCount();
+    }
+
+    @Override
+    public int getDocCount() {
+        return field.terms().documentCount();
+    }
+
+    @Override
+    public boolean hasFreqs() {
+        return hasPositions();
+    }
+
+    @Override
+    public boolean hasPositions() {
+        return field.layout() == FieldLayout.TEXT;
+    }
+
+    @Override
+    public boolean hasOffsets() {
+        return false;
+    }
+
+    @Override
+    public boolean hasPayloads() {
+        return false;
+    }
+}

@@ -1,0 +1,217 @@
+package io.seqstore.search.index;
+
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.seqstore.search.index.document.OperationParser;
+import io.seqstore.search.mapping.FieldKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LogDocMergePolicy;
+import org.apache.lucene.index.MultiDocValues;
+import org.apache.lucene.index.MultiTerms;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The same operations must give the same terms, postings, values, hits and scores as Lucene's own IndexWriter. */
+class LuceneEquivalenceTest {
+    @ParameterizedTest
+    @CsvSource({"1, 1, 6000, 0", "2, 60, 200, 0", "3, 5, 3000, 0", "4, 40, 400, 40", "5, 150, 4, 30", "6, 4, 4000, 10"})
+    void matchesIndexWriter(
+            long seed, int refreshCount, int maxBatchSize, int overwritePercent, @TempDir Path directory)
+            throws IOException {
+        Random random = new Random(seed);
+        RandomDocuments documents = new RandomDocuments(random);
+        MemoryOperationSource history = new MemoryOperationSource(RandomDocuments.MAPPING);
+        try (ShardIndex index = new ShardIndex(directory, history, new IndexResources(32 << 20, Runnable::run))) {
+            for (int refresh = 0; refresh < refreshCount; refresh++) {
+                for (int remaining = maxBatchSize - random.nextInt(maxBatchSize * 3 / 4); remaining > 0; remaining--) {
+                    boolean overwrite = random.nextInt(100) < overwritePercent;
+                    long id = overwrite ? random.nextLong(history.getMaxSeqNo() + 2) : history.getMaxSeqNo() + 1;
+                    history.appendOperation(
+                            "id" + id, overwrite && random.nextBoolean() ? null : documents.createDocument());
+                }
+                index.indexOperations(history.getMaxSeqNo());
+                index.mergeSegments();
+            }
+            if (overwritePercent > 0 || refreshCount < 10) {
+                index.forceMerge(); // Scores count deleted documents until a merge removes them.
+            }
+            try (SearchView view = index.acquireView();
+                    DirectoryReader expected = indexWithLucene(history)) {
+                compareIndices(expected, view, random);
+            }
+        }
+    }
+
+    private static DirectoryReader indexWithLucene(MemoryOperationSource history) throws IOException {
+        LuceneDocumentSink sink = new LuceneDocumentSink(new ByteBuffersDirectory(), 256 << 20);
+        sink.getWriter().getConfig().setMergePolicy(new LogDocMergePolicy());
+        OperationParser parser = new OperationParser(history::getMapping, List.of(), 1000, sink, sink::deleteDocument);
+        OperationCursor cursor = new OperationCursor(history, 0, history.getMaxSeqNo());
+        while (cursor.hasOperation()) {
+            cursor.parseNextOperation(parser);
+        }
+        sink.getWriter().forceMerge(1);
+        return DirectoryReader.open(sink.getWriter());
+    }
+
+    private static void compareIndices(IndexReader expected, SearchView view, Random random) throws IOException {
+        assertThat(view.getReader().maxDoc()).isEqualTo(expected.maxDoc()).isEqualTo(expected.numDocs());
+        compareNumbers(
+                expected,
+                view.getReader(),
+                view.getField("_seq_no").getMapping().getIndexedName());
+        List<Query> queries = new ArrayList<>();
+        for (String name : view.getCatalog().getFieldNames()) {
+            SearchField field = view.getField(name);
+            String indexedName = field.getMapping().getIndexedName();
+            queries.add(field.newExistsQuery());
+            if (field.getKind().isNumeric()) {
+                addNumericQueries(field, compareNumbers(expected, view.getReader(), indexedName), random, queries);
+            } else if (MultiTerms.getTerms(expected, indexedName) != null) {
+                addTermQueries(field, compareTerms(expected, view.getReader(), indexedName), random, queries);
+                if (field.getKind() == FieldKind.KEYWORD) {
+                    compareOrdinals(expected, view.getReader(), indexedName);
+                }
+            }
+        }
+        List<Query> clauses = List.copyOf(queries);
+        for (int remaining = 500; remaining > 0; remaining--) {
+            queries.add(new BooleanQuery.Builder()
+                    .add(pickElement(clauses, random), pickElement(List.of(Occur.MUST, Occur.SHOULD), random))
+                    .add(pickElement(clauses, random), pickElement(List.of(Occur.values()), random))
+                    .build());
+        }
+        IndexSearcher expectedSearcher = new IndexSearcher(expected);
+        for (Query query : queries) {
+            assertEquals(expectedSearcher.count(query), view.getSearcher().count(query), query::toString);
+            assertEquals(findTopHits(expectedSearcher, query), findTopHits(view.getSearcher(), query), query::toString);
+        }
+    }
+
+    /** The threshold of 1 makes the search skip by impacts. */
+    private static List<String> findTopHits(IndexSearcher searcher, Query query) throws IOException {
+        return Arrays.stream(searcher.search(query, new TopScoreDocCollectorManager(7, 1)).scoreDocs)
+                .map(hit -> hit.doc + "=" + hit.score)
+                .toList();
+    }
+
+    private static void addNumericQueries(SearchField field, List<Long> values, Random random, List<Query> queries) {
+        for (int remaining = 20; remaining > 0; remaining--) {
+            long first = pickElement(values, random);
+            long second = pickElement(values, random);
+            queries.add(field.newLongRangeQuery(first, second));
+            queries.add(field.newLongRangeQuery(Long.MIN_VALUE, random.nextInt(5) == 0 ? Long.MAX_VALUE : second));
+            queries.add(field.newLongSetQuery(new long[] {first, second, second + 1}));
+        }
+    }
+
+    private static void addTermQueries(SearchField field, List<BytesRef> terms, Random random, List<Query> queries) {
+        for (int remaining = Math.min(60, terms.size() / 50); remaining >= 0; remaining--) {
+            BytesRef first = pickElement(terms, random);
+            BytesRef second = pickElement(terms, random);
+            BytesRef prefix = new BytesRef(first.bytes, 0, random.nextInt(first.length + 1));
+            queries.add(field.newTermQuery(first));
+            queries.add(field.newTermQuery(random.nextBoolean() ? second : prefix));
+            queries.add(field.newTermsQuery(
+                    random.ints(20, 0, terms.size()).mapToObj(terms::get).toList()));
+            if (remaining % 6 == 0) {
+                queries.add(field.newTermRangeQuery(prefix, second, random.nextBoolean(), random.nextBoolean()));
+                queries.add(field.newAutomatonQuery(PrefixQuery.toAutomaton(prefix)));
+            }
+            if (field.getKind() == FieldKind.TEXT) {
+                queries.add(field.newPhraseQuery(List.of(first, second), new int[] {0, 1}, 0));
+                queries.add(field.newPhraseQuery(
+                        List.of(new BytesRef("common0"), second), new int[] {0, 1}, random.nextInt(3)));
+            }
+        }
+    }
+
+    /** Returns each term once per document that has it. */
+    private static List<BytesRef> compareTerms(IndexReader expectedReader, IndexReader actualReader, String name)
+            throws IOException {
+        assertEquals(expectedReader.getDocCount(name), actualReader.getDocCount(name), name);
+        assertEquals(expectedReader.getSumDocFreq(name), actualReader.getSumDocFreq(name), name);
+        assertEquals(expectedReader.getSumTotalTermFreq(name), actualReader.getSumTotalTermFreq(name), name);
+        Terms expectedTerms = MultiTerms.getTerms(expectedReader, name);
+        TermsEnum expected = expectedTerms.iterator();
+        TermsEnum actual = MultiTerms.getTerms(actualReader, name).iterator();
+        List<BytesRef> terms = new ArrayList<>();
+        while (expected.next() != null) {
+            BytesRef term = BytesRef.deepCopyOf(expected.term());
+            assertEquals(term, actual.next(), name);
+            assertEquals(expected.docFreq(), actual.docFreq());
+            assertEquals(expected.totalTermFreq(), actual.totalTermFreq());
+            PostingsEnum expectedPostings = expected.postings(null, PostingsEnum.POSITIONS);
+            PostingsEnum actualPostings = actual.postings(null, PostingsEnum.POSITIONS);
+            while (expectedPostings.nextDoc() != NO_MORE_DOCS) {
+                terms.add(term);
+                assertEquals(expectedPostings.docID(), actualPostings.nextDoc());
+                assertEquals(expectedPostings.freq(), actualPostings.freq());
+                for (int index = 0; expectedTerms.hasPositions() && index < expectedPostings.freq(); index++) {
+                    assertEquals(expectedPostings.nextPosition(), actualPostings.nextPosition());
+                }
+            }
+            assertEquals(NO_MORE_DOCS, actualPostings.nextDoc());
+        }
+        assertThat(actual.next()).isNull();
+        return terms;
+    }
+
+    private static List<Long> compareNumbers(IndexReader expectedReader, IndexReader actualReader, String name)
+            throws IOException {
+        SortedNumericDocValues expected = MultiDocValues.getSortedNumericValues(expectedReader, name);
+        SortedNumericDocValues actual = MultiDocValues.getSortedNumericValues(actualReader, name);
+        List<Long> values = new ArrayList<>();
+        while (expected.nextDoc() != NO_MORE_DOCS) {
+            assertEquals(expected.docID(), actual.nextDoc(), name);
+            assertEquals(expected.docValueCount(), actual.docValueCount(), name);
+            for (int index = 0; index < expected.docValueCount(); index++) {
+                values.add(expected.nextValue());
+                assertEquals(values.getLast(), actual.nextValue(), name);
+            }
+        }
+        assertEquals(NO_MORE_DOCS, actual.nextDoc());
+        return values;
+    }
+
+    private static void compareOrdinals(IndexReader expectedReader, IndexReader actualReader, String name)
+            throws IOException {
+        SortedSetDocValues expected = MultiDocValues.getSortedSetValues(expectedReader, name);
+        SortedSetDocValues actual = MultiDocValues.getSortedSetValues(actualReader, name);
+        for (int document = 0; document < expectedReader.maxDoc(); document++) {
+            boolean present = expected.advanceExact(document);
+            assertEquals(present, actual.advanceExact(document), name);
+            for (int index = 0; present && index < expected.docValueCount(); index++) {
+                assertEquals(expected.docValueCount(), actual.docValueCount(), name);
+                assertEquals(expected.lookupOrd(expected.nextOrd()), actual.lookupOrd(actual.nextOrd()), name);
+            }
+        }
+    }
+
+    private static <T> T pickElement(List<T> elements, Random random) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

@@ -1,0 +1,55 @@
+package io.seqstore.search.index;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Documents with dense, sparse and multi-valued fields of every layout. */
+record RandomDocuments(Random random) {
+    static final String MAPPING = """
+            {"properties": {"level": {"type": "keyword"}, "trace": {"type": "keyword"}, "tags": {"type": "keyword"},
+              "message": {"type": "text"}, "prose": {"type": "text", "analyzer": "english"}, "ratio": {"type": "double"}}}""";
+
+    private static final String[] PREFIXES = {
+        "", "", "w", "The ", "größe", "接続", "a.long_shared.prefix.of.Terms", "0x", "1.", "\u0000", "\uffff"
+    };
+
+    String createDocument() {
+        ObjectNode document = Json.MAPPER.createObjectNode();
+        document.put("level", random.nextInt(10) < 8 ? "INFO" : createWord());
+        document.put("trace", Long.toHexString(random.nextLong()).repeat(1 + random.nextInt(3)));
+        document.put("message", createText());
+        document.put("bytes", random.nextInt(5000) * 8);
+        addValues(document, "tags", this::createWord);
+        addValues(document, "prose", this::createText);
+        addValues(document, "counts", () -> random.nextLong() >> random.nextInt(64));
+        if (random.nextInt(3) == 0) {
+            document.put("ratio", random.nextGaussian());
+        }
+        if (random.nextInt(50) == 0) {
+            document.put("rare" + random.nextInt(4), createText());
+        }
+        return document.toString();
+    }
+
+    private void addValues(ObjectNode document, String name, Supplier<Object> values) {
+        ArrayNode array = document.putArray(name);
+        Stream.generate(values).limit(random.nextInt(4)).forEach(array::addPOJO);
+    }
+
+    private String createText() {
+        int wordCount = random.nextInt(random.nextInt(500) == 0 ? 3000 : 12);
+        return Stream.generate(this::createWord).limit(wordCount).collect(Collectors.joining(" "));
+    }
+
+    private String createWord() {
+        return random.nextInt(4) == 0
+                ? "common" + random.nextInt(2)
+                : PREFIXES[random.nextInt(PREFIXES.length)]
+                        + random.nextLong(1L << random.nextInt(1 + random.nextInt(60)));
+    }
+}

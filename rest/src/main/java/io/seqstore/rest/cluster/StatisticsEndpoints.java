@@ -29,7 +29,6 @@ import java.util.stream.Stream;
 
 /** Node information, node statistics and index statistics. A node's name is also its id. */
 public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nodeStatistics) {
-    private static final List<String> INFO_SECTIONS = List.of("http", "transport");
 
     public void register(Router router) {
         router.addRoute(
@@ -38,7 +37,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                         "/_nodes",
                         "/_nodes/http",
                         "/_nodes/{nodes}",
-                        "/_nodes/{nodes}/{metrics}")
+                        "/_nodes/{nodes}/http")
                 .acceptParameters("timeout")
                 .handleBlocking(this::getNodeInfo);
         router.addRoute(
@@ -63,7 +62,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
     }
 
     private RestResponse getNodeInfo(RestRequest request) {
-        List<String> omittedSections = listOmittedSections(request, INFO_SECTIONS);
+
         List<NodeMetadata> nodes = selectNodes(request);
         Map<String, ObjectNode> details = new HashMap<>();
         for (NodeMetadata member : nodes) {
@@ -72,11 +71,10 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                     .put("version", node.getSettings().get(InfoEndpoints.COMPATIBLE_VERSION));
             info.putObject("http")
                     .put("publish_address", member.descriptor().httpEndpoint().toString());
-            info.putObject("transport")
-                    .put("publish_address", member.transportEndpoint().toString());
+
             details.put(member.name(), info);
         }
-        return renderNodes(nodes, details, omittedSections);
+        return renderNodes(nodes, details, List.of());
     }
 
     private RestResponse getNodeStatistics(RestRequest request) throws IOException {

@@ -60,7 +60,11 @@ final class BulkParser {
 
     WriteItems parseItems() {
         while (position < end) {
-            parseItem();
+            if (bytes[position] == '\n') {
+                position++;
+            } else {
+                parseItem();
+            }
         }
         if (items.getItemCount() == 0) {
             throw WriteHeader.createValidationError("the bulk request has no items");

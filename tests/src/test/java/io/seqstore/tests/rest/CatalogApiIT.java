@@ -1,0 +1,183 @@
+package io.seqstore.tests.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CatalogApiIT extends SharedCluster {
+    @Test
+    void managesIndicesSettingsAndMappings() {
+        first.checkResponse(
+                "PUT /managed {'settings':{'index':{'number_of_shards':2,'codec':'x'}},'mappings':{'properties':{'a':{'type':'ip'}}}}",
+                200,
+                "{'acknowledged':true,'shards_acknowledged':true,'index':'managed'}");
+        second.checkError("PUT /managed", 400, "resource_already_exists_exception");
+        second.checkError("PUT /other {'settings':{'unknown_key':1}}", 400, "unknown_key");
+        second.sendRequest("PUT /managed/_settings {'index.history.retention_period':'1h'}");
+        second.sendRequest("PUT /managed/_mapping {'properties':{'b':{'type':'long'}}}");
+        second.checkStatus("PUT /managed/_mapping {'properties':{'a':{'type':'long'}}}", 400);
+        second.sendRequest("POST /managed/_doc?refresh=true {'c':true}");
+        first.checkResponse("GET /managed", 200, """
+                {'managed':{'mappings':{'properties':{'a':{'type':'ip'},'b':{'type':'long'},'c':{'type':'boolean'}}},
+                 'settings':{'index':{'number_of_shards':'2','number_of_replicas':'2','history':{'retention_period':'1h'}}}}}""");
+        first.checkError("DELETE /man*", 400, "Wildcard");
+        first.sendRequest("DELETE /managed");
+        second.checkStatus("HEAD /managed", 404);
+    }
+
+    @Test
+    void reportsReplicationState() {
+        first.sendRequest("PUT /state?wait_for_active_shards=all");
+        first.sendRequest(
+                "POST /state/_bulk {'index':{'_id':'1'}}\n{'a':1}\n{'index':{'_id':'2'}}\n{}\n{'delete':{'_id':'1'}}\n");
+        first.checkStatus("GET /state/_doc/1?preference=_only_nodes:node-3", 404);
+        second.checkResponse("GET /state/_operations?shard=0&preference=_only_nodes:node-3", 200, """
+                {'global_checkpoint':2,'next_seq_no':3,'operations':[
+                  {'_seq_no':0,'_primary_term':1,'op':'index','_id':'1','_version':1,'_source':{'a':1}},
+                  {'_id':'2'},{'op':'delete','_id':'1','_version':2}]}""");
+        second.checkError("GET /state/_operations?shard=1", 400, "shard");
+        first.checkResponse("POST /state/_flush", 200, "{'_shards':{'total':3,'successful':3,'failed':0}}");
+        second.checkText("GET /_cat/shards/state?v&h=prirep,state,docs,sqg&s=prirep:desc", """
+                prirep state   docs sqg
+                r      STARTED 1    2
+                r      STARTED 1    2
+                p      STARTED 1    2
+                """);
+        assertThat(second.sendRequest("GET /_cat/recovery/state?format=json&bytes=b")
+                        .findValuesAsText("bytes_recovered"))
+                .containsOnly("0");
+        second.checkResponse("GET /_cat/indices/state?format=json", 200, "[{'health':'green','docs.count':'1'}]");
+        second.checkResponse("POST /state/_verify", 200, "{'consistent':true,'shards':[{'copies':[{},{},{}]}]}");
+        second.checkResponse(
+                "GET /state/_stats", 200, "{'_all':{'primaries':{'docs':{'count':1}},'total':{'docs':{'count':3}}}}");
+        second.checkResponse(
+                "GET /_cluster/health/state?wait_for_nodes=%3E=3", 200, "{'status':'green','active_shards':3}");
+        second.checkResponse("GET /_cluster/health?wait_for_nodes=4&timeout=10ms", 408, "{'timed_out':true}");
+        second.checkText("GET /_cat/nodes?h=name", "node-1\nnode-2\nnode-3\n");
+        assertThat(second.sendRequest("GET /_nodes/stats/process").findValues("total_in_millis"))
+                .hasSize(3)
+                .allMatch(millis -> millis.asLong() > 0);
+    }
+
+    @Test
+    void composesTemplates() {
+        first.sendRequest(
+                "PUT /_component_template/base {'template':{'settings':{'number_of_shards':2,'refresh_interval':'5s'}}}");
+        first.sendRequest("PUT /_template/legacy {'index_patterns':'t*','settings':{'number_of_shards':3}}");
+        first.sendRequest("""
+                PUT /_index_template/composed {'index_patterns':['templated-*'],'composed_of':['base'],
+                 'template':{'settings':{'refresh_interval':'2s'},'mappings':{'properties':{'a':{'type':'ip'}}},'aliases':{'all-templated':{}}}}""");
+        second.checkError("PUT /_index_template/rival {'index_patterns':['temp*']}", 400, "same priority");
+        second.checkError("DELETE /_component_template/base", 400, "in use by [composed]");
+        second.sendRequest("POST /_bulk {'index':{'_index':'templated-1'}}\n{}\n{'index':{'_index':'t1'}}\n{}\n");
+        first.checkResponse("GET /all-templated,t1", 200, """
+                {'templated-1':{'mappings':{'properties':{'a':{'type':'ip'}}},'settings':{'index':{'number_of_shards':'2','refresh_interval':'2s'}}},
+                 't1':{'settings':{'index':{'number_of_shards':'3'}}}}""");
+        first.sendRequest("DELETE /_index_template/composed");
+        second.checkStatus("HEAD /_index_template/composed", 404);
+    }
+
+    @Test
+    void switchesAliasesAtomically() {
+        first.sendRequest("PUT /blue {'aliases':{'current':{}}}");
+        first.sendRequest("PUT /green");
+        second.checkResponse("PUT /current/_doc/1?require_alias=true {}", 201, "{'_index':'blue'}");
+        second.checkError("PUT /green/_doc/1?require_alias=true {}", 404, "not an alias");
+        first.checkError("PUT /green/_alias/current {'filter':{'match_all':{}}}", 400, "filter");
+        first.checkError("PUT /green/_alias/blue", 400, "invalid_alias_name_exception");
+        first.sendRequest("PUT /green/_alias/current");
+        second.checkError("POST /current/_doc {}", 400, "no write index");
+        first.checkStatus(
+                "POST /_aliases {'actions':[{'remove_index':{'index':'blue'}},{'add':{'index':'absent','alias':'x'}}]}",
+                404);
+        second.checkResponse(
+                "GET /_resolve/index/blue,curr*",
+                200,
+                "{'indices':[{'name':'blue','aliases':['current']}],'aliases':[{'name':'current','indices':['blue','green']}]}");
+        first.sendRequest(
+                "POST /_aliases {'actions':[{'add':{'index':'green','alias':'blue'}},{'remove_index':{'index':'blue'}}]}");
+        second.checkText("GET /_alias/blue,current", "{'green':{'aliases':{'blue':{},'current':{}}}}");
+        second.sendRequest("DELETE /green/_alias/current");
+        first.checkStatus("HEAD /_alias/current", 404);
+    }
+
+    @Test
+    void rollsOverWithoutFailingOrLosingWrites() throws Exception {
+        String bulk = "POST /logs-rolling-default/_bulk?filter_path=errors "
+                + "{'create':{}}\n{'message':'line'}\n".repeat(10);
+        first.checkText(bulk, "{'errors':false}");
+        first.checkError("PUT /logs-rolling-default/_doc/1 {}", 400, "append-only");
+        first.checkResponse(
+                "POST /logs-rolling-default/_rollover {'conditions':{'max_size':'1gb'}}",
+                200,
+                "{'rolled_over':false,'conditions':{'[max_size: 1gb]':false}}");
+        CompletableFuture<?> rollovers = CompletableFuture.runAsync(
+                () -> {
+                    for (int i = 0; i < 4; i++) {
+                        first.checkResponse("POST /logs-rolling-default/_rollover", 200, "{'rolled_over':true}");
+                    }
+                },
+                Thread::startVirtualThread);
+        long writtenCount = 10;
+        for (; !rollovers.isDone(); writtenCount += 10) {
+            second.checkText(bulk, "{'errors':false}");
+        }
+        rollovers.get();
+        assertThat(second.countDocuments("logs-rolling-*")).isEqualTo(writtenCount);
+        JsonNode description = second.checkResponse(
+                "GET /_data_stream/logs-rolling-default", 200, "{'data_streams':[{'generation':5}]}");
+        second.checkError(
+                "DELETE /" + description.findValuesAsText("index_name").getLast(), 400, "write index");
+        second.sendRequest("DELETE /_data_stream/logs-rolling-default");
+        first.checkText("GET /.ds-logs-rolling-*", "{}");
+    }
+
+    @Test
+    void rollsOverBySizeAndAgeAndDeletesByAge() {
+        String policy =
+                "PUT /_ilm/policy/short {'policy':{'phases':{'hot':{'actions':{'rollover':{%s}}},'delete':{'min_age':'%s','actions':{'delete':{}}}}}}";
+        first.sendRequest(policy.formatted("'max_primary_shard_size':'1b'", "1h"));
+        first.sendRequest(
+                "PUT /_index_template/aging {'index_patterns':'aging','data_stream':{},'template':{'settings':{'index.lifecycle.name':'short'}}}");
+        first.sendRequest("POST /aging/_doc {}");
+        first.sendRequest("POST /aging/_flush");
+        waitForGenerations("000001", "000002");
+        first.sendRequest(policy.formatted("'max_age':'1ms'", "1h"));
+        first.sendRequest("POST /aging/_doc {}");
+        waitForGenerations("000001", "000002", "000003");
+        assertThat(second.countDocuments("aging")).isEqualTo(2);
+        first.sendRequest(policy.formatted("'max_age':'1ms'", "1ms"));
+        waitForGenerations("000003");
+        first.checkError("DELETE /_ilm/policy/short", 400, "in use");
+        first.checkError(
+                "PUT /_ilm/policy/other {'policy':{'phases':{'cold':{'actions':{'searchable_snapshot':{}}}}}}",
+                400,
+                "searchable_snapshot");
+    }
+
+    @Test
+    void keepsLinesWithConflictingTypesAndManyFieldNames() {
+        StringBuilder bulk = new StringBuilder("POST /logs-conflicts-default/_bulk?filter_path=errors\n");
+        List<String> values = List.of("1", "'text'", "{'nested':true}", "[1.5,'x',{}]", "null");
+        for (int i = 0; i < 3000; i++) {
+            bulk.append("{'create':{}}\n{'value':" + values.get(i % values.size()) + ",'field" + i
+                    + "':1,'message':'kept'}\n");
+        }
+        first.checkText(bulk.toString(), "{'errors':false}");
+        assertThat(second.countDocuments("logs-conflicts-default")).isEqualTo(3000);
+        second.checkResponse("GET /logs-conflicts-default/_count?q=message:kept", 200, "{'count':3000}");
+    }
+
+    private void waitForGenerations(String... expectedSuffixes) {
+        Polling.waitUntil(
+                "backing indices " + List.of(expectedSuffixes),
+                () -> second.sendRequest("GET /_data_stream/aging").findValuesAsText("index_name").stream()
+                        .map(name -> name.substring(name.lastIndexOf('-') + 1))
+                        .toList()
+                        .equals(List.of(expectedSuffixes)));
+    }
+}

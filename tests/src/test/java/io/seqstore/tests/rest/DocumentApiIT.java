@@ -1,0 +1,180 @@
+package io.seqstore.tests.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DocumentApiIT extends SharedCluster {
+    @Test
+    void writesAndReadsSingleDocuments() {
+        first.sendRequest("PUT /single?wait_for_active_shards=all");
+        first.checkResponse("PUT /single/_doc/a%2F%22%C3%A9 {'n': 1.50}", 201, """
+                {'_index':'single','_id':'a/\\'é','_version':1,'result':'created','_seq_no':0,'_primary_term':1,
+                 '_shards':{'total':3,'successful':3,'failed':0}}""");
+        second.checkText("GET /single/_source/a%2F%22%C3%A9", "{'n': 1.50}");
+        String id = first.checkResponse("POST /single/_doc {'a':{'b':1,'c':2}}", 201, "{}")
+                .get("_id")
+                .asText();
+        for (String node : cluster.getDataNodeNames()) {
+            second.checkResponse(
+                    "GET /single/_doc/" + id + "?preference=_only_nodes:" + node,
+                    200,
+                    "{'found':true,'_seq_no':1,'_source':{'a':{'b':1}}}");
+        }
+        second.checkText("GET /single/_source/" + id + "?_source_excludes=a.b", "{'a':{'c':2}}");
+        assertThat(second.sendRequest("GET /single/_doc/" + id + "?_source=false")
+                        .has("_source"))
+                .isFalse();
+        second.checkStatus("HEAD /single/_doc/" + id, 200);
+        second.checkResponse("DELETE /single/_doc/" + id, 200, "{'result':'deleted','_version':2}");
+        second.checkResponse("DELETE /single/_doc/" + id, 404, "{'result':'not_found'}");
+        first.checkStatus("HEAD /single/_doc/" + id, 404);
+        first.checkResponse("GET /single/_doc/" + id, 404, "{'found':false}");
+        first.checkError("DELETE /absent/_doc/1", 404, "index_not_found_exception");
+        first.checkError("GET /absent/_doc/1", 404, "index_not_found_exception");
+    }
+
+    @Test
+    void appliesConditionsVersionsAndUpdates() {
+        first.checkResponse("PUT /conditions/_create/1 {'a':1}", 201, "{'_seq_no':0}");
+        first.checkError("PUT /conditions/_doc/1?op_type=create {}", 409, "version_conflict_engine_exception");
+        first.checkResponse(
+                "PUT /conditions/_doc/1?if_seq_no=0&if_primary_term=1 {'a':2}", 200, "{'result':'updated'}");
+        first.checkStatus("PUT /conditions/_doc/1?if_seq_no=0&if_primary_term=1 {'a':3}", 409);
+        first.checkError("PUT /conditions/_doc/1?if_seq_no=0 {}", 400, "if_primary_term");
+        first.checkResponse("POST /conditions/_update/1 {'doc':{'a':2}}", 200, "{'result':'noop','_version':2}");
+        first.checkResponse(
+                "POST /conditions/_update/1?refresh {'doc':{'b':3}}", 200, "{'_version':3,'forced_refresh':true}");
+        second.checkResponse("GET /conditions/_count?q=b:3", 200, "{'count':1}");
+        first.checkError("POST /conditions/_update/2 {'doc':{}}", 404, "document_missing_exception");
+        first.checkResponse(
+                "POST /conditions/_update/2 {'doc':{'a':1},'doc_as_upsert':true}", 201, "{'result':'created'}");
+        first.checkError("POST /conditions/_update/2 {'script':'x'}", 400, "script");
+        first.checkResponse(
+                "PUT /conditions/_doc/3?version=9000000000&version_type=external {}", 201, "{'_version':9000000000}");
+        first.checkStatus("PUT /conditions/_doc/3?version=9000000000&version_type=external {}", 409);
+        first.checkStatus("PUT /conditions/_doc/3?version=9000000000&version_type=external_gte {}", 200);
+    }
+
+    @Test
+    void routesAndReadsSeveralDocuments() {
+        first.sendRequest("PUT /routed {'settings':{'number_of_shards':4}}");
+        first.sendRequest("PUT /routed/_doc/1?routing=tenant {'a':1,'b':2}");
+        second.checkResponse("""
+                POST /routed/_mget {'docs':[{'_id':1,'routing':'tenant','_source':['a']},{'_id':'2'},{'_index':'absent','_id':'1'}]}""", 200, """
+                {'docs':[{'found':true,'_routing':'tenant','_source':{'a':1}},{'found':false},
+                         {'error':{'type':'index_not_found_exception'}}]}""");
+        second.checkResponse("GET /routed/_mget?routing=tenant {'ids':['1']}", 200, "{'docs':[{'_source':{'b':2}}]}");
+    }
+
+    @Test
+    void failsBadBulkItemsAlone() {
+        first.checkResponse("""
+                POST /mixed/_bulk
+                {'index':{'_id':'1','_type':'events'}}\r
+                {'a':1}\r
+
+                {'index':{'_id':'2','_type':'events'}}\r
+                {'a':
+                {'create':{'_id':'1'}}
+                {}
+                {'update':{'_id':'1'}}
+                {'doc':{'b':2}}
+                {'delete':{'_id':'3'}}
+                {'index':{'_index':'UPPER'}}
+                {}
+                {'index':{'pipeline':'geoip'}}
+                {}
+                {'index':{'_id':['4']}}
+                {}
+                {'index':{'_id':'\\u00e9','_type':'events'}}\r
+                {}
+                {'index':{}}""", 200, """
+                {'errors':true,'items':[
+                  {'index':{'_id':'1','status':201}},
+                  {'index':{'_id':'2','status':400,'error':{'type':'document_parsing_exception'}}},
+                  {'create':{'status':409}},
+                  {'update':{'status':200,'_version':2}},
+                  {'delete':{'status':404,'result':'not_found'}},
+                  {'index':{'status':400,'error':{'type':'invalid_index_name_exception'}}},
+                  {'index':{'status':400}},
+                  {'index':{'status':400}},
+                  {'index':{'_id':'é','status':201}},
+                  {'index':{'status':400}}]}""");
+        second.checkText("GET /mixed/_source/1", "{'a':1,'b':2}");
+        first.checkError("POST /mixed/_bulk {'index':{}}\n{}\n{'upsert':{}}\n{}\n", 400, "bulk item 2");
+        assertThat(second.countDocuments("mixed")).isEqualTo(2);
+    }
+
+    @Test
+    void keepsTheIdAndIndexOfEverySimilarActionLine() {
+        Random random = new Random(71);
+        StringBuilder bulk = new StringBuilder("POST /_bulk\n");
+        List<String> expectedKeys = new ArrayList<>();
+        for (int i = 0; i < 2000; i++) {
+            String index = "similar-" + random.nextInt(3);
+            String id = List.of("", "", "", "é", "\\", "}}").get(random.nextInt(6)) + i;
+            List<String> fields =
+                    new ArrayList<>(List.of("'_index':'" + index + "'", "'_id': " + Json.MAPPER.valueToTree(id)));
+            Collections.shuffle(fields, random);
+            bulk.append("{'index':{" + String.join(",", fields) + "}}\n{'n':" + i + "}\n");
+            expectedKeys.add(Json.MAPPER
+                    .createObjectNode()
+                    .put("_index", index)
+                    .put("_id", id)
+                    .toString());
+        }
+        first.checkResponse(
+                bulk.toString(),
+                200,
+                expectedKeys.stream()
+                        .collect(Collectors.joining("},{'index':", "{'errors':false,'items':[{'index':", "}]}")));
+        JsonNode documents = second.sendRequest("POST /_mget {'docs':" + expectedKeys + "}");
+        assertThat(documents.findValues("n"))
+                .map(JsonNode::asInt)
+                .isEqualTo(IntStream.range(0, 2000).boxed().toList());
+    }
+
+    @Test
+    void filtersBulkResponses() {
+        String body = " {'create':{}}\n{}\n";
+        first.checkText(
+                "POST /filtered/_bulk?filter_path=errors,items.*.error,items.*.status" + body,
+                "{'errors':false,'items':[{'create':{'status':201}}]}");
+        first.checkText("POST /filtered/_bulk?filter_path=items.*.error" + body, "{}");
+        first.checkText("POST /filtered/_bulk?filter_path=-took,-items" + body, "{'errors':false}");
+        first.checkText("POST /filtered/_bulk?filter_path=**._seq_no" + body, "{'items':[{'create':{'_seq_no':3}}]}");
+        first.checkText(
+                "POST /filtered/_bulk?filter_path=**.type" + body + "{'index':{}}\n[]\n",
+                "{'items':[{'index':{'error':{'type':'document_parsing_exception'}}}]}");
+    }
+
+    @Test
+    void enforcesLimitsUnderSmallHeap() throws IOException {
+        first.checkStatus("PUT /limits/_doc/" + "a".repeat(512) + " {}", 201);
+        first.checkError("PUT /limits/_doc/" + "a".repeat(513) + " {}", 400, "512 bytes");
+        first.checkStatus("POST /limits/_doc " + "{'a':".repeat(100) + "1" + "}".repeat(100), 201);
+        first.checkError("POST /limits/_doc " + "{'a':".repeat(100_000), 400, "100 levels");
+        first.checkStatus("POST /limits/_doc {'text':'" + "word ".repeat(300_000) + "'}", 201);
+        first.checkError("POST /limits/_doc {'text':'" + "a".repeat(3 << 20) + "'}", 400, "http.max_document_size");
+        first.checkError("POST /limits/_bulk " + "\n".repeat(40 << 20), 413, "http.max_content_length");
+        assertThat(postCompressedBulk("/limits/_bulk", " ".repeat(300 << 20)).status())
+                .isEqualTo(413);
+        first.checkError(
+                "POST /limits/_bulk " + "{'index':{}}\n{}\n".repeat(1_000_000), 413, "http.max_in_flight_bytes");
+        first.checkError(
+                "POST /limits/_mget {'docs':[" + "{},".repeat(6_000_000) + "{}]}", 413, "http.max_in_flight_bytes");
+        String line = "{'index':{}}\n{'text':'" + "a".repeat(1000) + "'}\n";
+        first.checkText("POST /limits/_bulk?filter_path=errors " + line.repeat(20_000), "{'errors':false}");
+        assertThat(first.countDocuments("limits")).isEqualTo(20_003);
+    }
+}

@@ -1,0 +1,202 @@
+package io.seqstore.tests.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.cli.cluster.PortReservation;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.search.OpenSearchServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the unmodified programs that {@code scripts/install-test-tools} installs. */
+@Tag("external")
+@EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
+class ExternalClientsIT extends SharedCluster {
+    private static final String TOOLS = System.getenv("SEQSTORE_TEST_TOOLS");
+    private static final String SCRIPTS = "src/test/resources/clients/";
+
+    private final List<Process> processes = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopPrograms() throws InterruptedException {
+        for (Process process : processes) {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"python-8,elasticsearch", "python-9,elasticsearch", "python-8,opensearchpy"})
+    void servesPythonClient(String environment, String module) throws Exception {
+        runProgram(
+                TOOLS + "/" + environment + "/bin/python",
+                SCRIPTS + "python_client.py",
+                module,
+                first.client().getBaseUrl(),
+                environment + module);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"elasticsearch-8", "elasticsearch-9"})
+    void servesJavaScriptClient(String module) throws Exception {
+        runProgram(
+                "node",
+                SCRIPTS + "javascript-client.cjs",
+                TOOLS + "/javascript/node_modules/" + module,
+                first.client().getBaseUrl(),
+                module);
+        assertThat(second.countDocuments(module)).isEqualTo(2500);
+    }
+
+    @Test
+    void migratesIndexFromOpenSearchWithElasticdump() throws Exception {
+        String elasticdump = TOOLS + "/javascript/node_modules/.bin/elasticdump";
+        String destination = first.client().getBaseUrl() + "/migrated";
+        try (OpenSearchServer openSearch = OpenSearchServer.start()) {
+            RestChecker source = new RestChecker(openSearch.getClient());
+            source.sendRequest("PUT /migrated {'mappings':{'properties':{'address':{'type':'ip'}}}}");
+            source.sendRequest(IntStream.range(0, 1200)
+                    .mapToObj(i -> "{'index':{}}\n{'number':" + i + ",'address':'10.0.0." + (i % 256)
+                            + "','message':'línea'}\n")
+                    .collect(Collectors.joining("", "POST /migrated/_bulk?refresh=true ", "")));
+            for (String type : List.of("mapping", "data")) {
+                runProgram(
+                        elasticdump,
+                        "--input=" + source.client().getBaseUrl() + "/migrated",
+                        "--output=" + destination,
+                        "--type=" + type,
+                        "--limit=500");
+            }
+            runProgram(elasticdump, "--input=" + destination, "--output=" + destination + "-copy", "--limit=500");
+            String search = "/_search?size=2000&sort=number&filter_path=hits.hits._id,hits.hits._source";
+            JsonNode expectedHits = source.sendRequest("GET /migrated" + search);
+            assertThat(expectedHits.findValues("_id")).hasSize(1200);
+            assertThat(second.sendRequest("GET /migrated" + search)).isEqualTo(expectedHits);
+            assertThat(second.sendRequest("GET /migrated-copy" + search)).isEqualTo(expectedHits);
+            assertThat(second.sendRequest("GET /migrated/_mapping"))
+                    .isEqualTo(source.sendRequest("GET /migrated/_mapping"));
+        }
+    }
+
+    /** rsyslog discards whatever fails, so every line arrives only if the server hides the failover. */
+    @ParameterizedTest
+    @CsvSource({"on,2000", "off,50"})
+    void storesEveryRsyslogLineOnceAcrossPrimaryKill(String bulkMode, int linesPerStep) throws Exception {
+        String index = "rsyslog-" + bulkMode;
+        first.sendRequest("PUT /" + index + "?wait_for_active_shards=all {'settings':{'max_result_window':100000}}");
+        String primaryName = cluster.findPrimaryNode(index, 0);
+        RestChecker coordinator = primaryName.equals("node-1") ? second : first;
+        Path input = Files.createFile(directory.resolve("input.log"));
+        Path configuration = Files.writeString(directory.resolve("rsyslog.conf"), """
+                global(workDirectory="%s")
+                module(load="imfile")
+                module(load="omelasticsearch")
+                input(type="imfile" file="%s" tag="application" ruleset="ship")
+                ruleset(name="ship") {
+                  action(type="omelasticsearch" server="%s" searchIndex="%s" bulkmode="%s")
+                }
+                """.formatted(
+                        directory, input, coordinator.client().getBaseUrl(), index, bulkMode));
+        startProgram(
+                "env",
+                "LD_LIBRARY_PATH=" + findDebianLibraries(),
+                TOOLS + "/debian/usr/sbin/rsyslogd",
+                "-n",
+                "-iNONE",
+                "-f",
+                configuration.toString(),
+                "-M",
+                findDebianLibraries() + "/rsyslog");
+        List<String> lines =
+                IntStream.range(0, 20 * linesPerStep).mapToObj(i -> "line " + i).toList();
+        Files.write(input, lines.subList(0, linesPerStep), StandardOpenOption.APPEND);
+        Polling.waitUntil("the first lines", () -> coordinator.countDocuments(index) > 0);
+        for (int step = 1; step < 20; step++) {
+            Files.write(
+                    input, lines.subList(step * linesPerStep, (step + 1) * linesPerStep), StandardOpenOption.APPEND);
+            Polling.sleepMillis(10);
+            if (step == 10) {
+                cluster.killNodes(primaryName);
+            }
+        }
+        Polling.waitUntil("all lines", () -> coordinator.countDocuments(index) >= lines.size());
+        List<String> storedLines = coordinator
+                .sendRequest("GET /" + index + "/_search?size=50000&_source=message")
+                .findValuesAsText("message");
+        assertThat(storedLines.stream().sorted().toList())
+                .isEqualTo(lines.stream().sorted().toList());
+        cluster.startNodes(primaryName);
+        cluster.waitForGreen();
+    }
+
+    @Test
+    void servesPrometheusExporter() throws Exception {
+        first.sendRequest("PUT /exported/_doc/1?refresh=true {}");
+        try (PortReservation port = PortReservation.reserve(1)) {
+            String address = "127.0.0.1:" + port.getBasePort();
+            startProgram(
+                    TOOLS + "/debian/usr/bin/prometheus-elasticsearch-exporter",
+                    "--es.uri=" + first.client().getBaseUrl(),
+                    "--es.timeout=60s",
+                    "--web.listen-address=" + address,
+                    "--es.all",
+                    "--es.indices",
+                    "--es.shards",
+                    "--es.indices_settings",
+                    "--es.cluster_settings");
+            String metrics = Polling.retryUntilSuccess(
+                    "the exporter",
+                    () -> new JsonClient("http://" + address).get("/metrics").text());
+            assertThat(metrics)
+                    .containsPattern("elasticsearch_cluster_health_number_of_data_nodes\\{.*} 3")
+                    .containsPattern("elasticsearch_indices_docs_primary\\{.*index=\"exported\".*} 1")
+                    .contains("elasticsearch_node_stats_up 1")
+                    .doesNotContain("_up 0");
+        }
+    }
+
+    private static Path findDebianLibraries() throws IOException {
+        try (Stream<Path> directories = Files.list(Path.of(TOOLS, "debian/usr/lib"))) {
+            return directories
+                    .filter(path -> path.toString().endsWith("-linux-gnu"))
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
+    private Process startProgram(String... command) throws IOException {
+        processes.add(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("output.log").toFile())
+                .start());
+        return processes.getLast();
+    }
+
+    private void runProgram(String... command) throws Exception {
+        Process process = startProgram(command);
+        boolean isSuccessful = process.waitFor(3, TimeUnit.MINUTES) && process.exitValue() == 0;
+        assertThat(isSuccessful)
+                .as("%s printed %s", List.of(command), Files.readString(directory.resolve("output.log")))
+                .isTrue();
+    }
+}

@@ -146,6 +146,11 @@ public final class StorageBenchmark {
 
     private void measureReads() {
         measureLookups(
+                "new request",
+                (batchNumber, index) ->
+                        getCopy(batchNumber).findRequest(RequestId.generate(System.currentTimeMillis(), random, 0, 1))
+                                < 0);
+        measureLookups(
                 "absent id",
                 (batchNumber, index) -> getCopy(batchNumber).findVersion("absent-" + random.nextLong()) == null);
         measureLookups(

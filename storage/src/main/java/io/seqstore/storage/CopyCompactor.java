@@ -102,7 +102,9 @@ final class CopyCompactor {
     void compactIfDue(long nowMillis) {
         runIfUnlocked(() -> {
             FileSet files = history.getFiles();
-            long threshold = Math.max(context.config.minCompactionOperationCount(), files.getOperationCount() / 3);
+            boolean small = files.getSizeBytes() < context.config.segmentBytes() / 4;
+            long threshold =
+                    Math.max(small ? context.config.minCompactionOperationCount() : 1, files.getOperationCount() / 3);
             if (files.segments().isEmpty() || history.getObsoleteOperationCount() < threshold) {
                 return;
             }

@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param walSalt an unpredictable value for a new log
  * @param heapBytes the node's budget for stable batches and id entries that are not in files yet
  * @param segmentWriteBytes a copy's stable batches are written to its segment once they take this much heap
- * @param minCompactionOperationCount the fewest droppable operations that start a background compaction
+ * @param minCompactionOperationCount the fewest droppable operations that start the compaction of a small copy
  */
 public record StorageConfig(
         long walBytes,

@@ -49,7 +49,7 @@ final class CopyModel {
 
     /** Generates the next batch: generated ids, overwrites and deletes, with some item indices skipped. */
     Batch generateBatch(RandomGenerator random) {
-        RequestId requestId = RequestId.generate(1000, random, 0, 1);
+        RequestId requestId = RequestId.generate(random.nextInt(1000), random, 0, 1);
         Map<String, Entry> latest = collectLatestEntries(Long.MAX_VALUE);
         BatchBuilder builder = new BatchBuilder(term, 1);
         boolean onlyGenerated = random.nextInt(4) == 0;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.OperationType;
-import io.seqstore.common.batch.RequestId;
 import io.seqstore.storage.idindex.IdEntry;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdRunMerger;
@@ -150,9 +149,9 @@ public final class Compaction {
         if (!entry.value().deleted() || seqNo > limitSeqNo) {
             return true;
         }
-        RequestId requestId = entry.key().toRequestId();
-        return requestId != null
+        long requestMillis = entry.key().getRequestMillis();
+        return requestMillis >= 0
                 && (limitSeqNo - seqNo < REQUEST_RETENTION_SEQ_NOS
-                        || nowMillis - requestId.getTimestampMillis() < REQUEST_RETENTION_MILLIS);
+                        || nowMillis - requestMillis < REQUEST_RETENTION_MILLIS);
     }
 }

@@ -7,7 +7,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
-import org.jspecify.annotations.Nullable;
 
 /** A document id or a request id, encoded, with its hash. */
 public record IdKey(byte[] bytes, long hash) {
@@ -32,9 +31,11 @@ public record IdKey(byte[] bytes, long hash) {
         return new IdKey(bytes, HASHER.hashBytesToLong(bytes));
     }
 
-    /** Returns null for a document key. */
-    public @Nullable RequestId toRequestId() {
-        return bytes[0] == REQUEST_PREFIX ? RequestId.readFrom(new WireReader(bytes, 1, 2 * Long.BYTES)) : null;
+    /** Returns the timestamp of a request key, or -1 for a document key. */
+    public long getRequestMillis() {
+        return bytes[0] == REQUEST_PREFIX
+                ? RequestId.readFrom(new WireReader(bytes, 1, 2 * Long.BYTES)).getTimestampMillis()
+                : -1;
     }
 
     /** Returns the upper 31 bits of the hash, by which runs are ordered. */

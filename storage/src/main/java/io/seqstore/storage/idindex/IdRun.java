@@ -29,6 +29,10 @@ public final class IdRun implements DataFile {
     }
 
     public @Nullable DocumentVersion findValue(IdKey key) throws IOException {
+        // Every write looks up its request id. A new one skips the run, whose pages may have left the cache.
+        if (key.getRequestMillis() > info.newestRequestMillis()) {
+            return null;
+        }
         byte[] slot = readSlot(BucketSlot.getBucketIndex(key, info.bucketCount()));
         DocumentVersion value = null;
         if (BucketSlot.mayContainKey(slot, key)) {

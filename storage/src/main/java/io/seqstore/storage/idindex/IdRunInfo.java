@@ -3,23 +3,29 @@ package io.seqstore.storage.idindex;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
-/** The manifest's description of an id run. */
-public record IdRunInfo(long fileNumber, long entryCount, int bucketCount, long fileBytes, long digest) {
+/**
+ * The manifest's description of an id run.
+ *
+ * @param newestRequestMillis the highest timestamp among its request ids, or 0
+ */
+public record IdRunInfo(
+        long fileNumber, long entryCount, int bucketCount, long fileBytes, long newestRequestMillis, long digest) {
     public static IdRunInfo readFrom(WireReader reader) {
         return new IdRunInfo(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarInt(),
                 reader.readVarLong(),
+                reader.readVarLong(),
                 reader.readLong());
     }
 
     public void writeTo(WireWriter writer) {
         writer.writeVarLong(fileNumber).writeVarLong(entryCount).writeVarInt(bucketCount);
-        writer.writeVarLong(fileBytes).writeLong(digest);
+        writer.writeVarLong(fileBytes).writeVarLong(newestRequestMillis).writeLong(digest);
     }
 
     public IdRunInfo withFileNumber(long newFileNumber) {
-        return new IdRunInfo(newFileNumber, entryCount, bucketCount, fileBytes, digest);
+        return new IdRunInfo(newFileNumber, entryCount, bucketCount, fileBytes, newestRequestMillis, digest);
     }
 }

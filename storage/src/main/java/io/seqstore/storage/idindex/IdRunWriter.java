@@ -27,6 +27,7 @@ final class IdRunWriter implements Closeable {
     private final WireWriter bucket = new WireWriter();
     private int bucketIndex;
     private long entryCount;
+    private long newestRequestMillis;
     private long digest;
 
     IdRunWriter(CopyDirectory directory, long maxEntryCount) throws IOException {
@@ -46,6 +47,7 @@ final class IdRunWriter implements Closeable {
         BucketSlot.addKey(slot, entry.key());
         entry.writeTo(bucket);
         entryCount++;
+        newestRequestMillis = Math.max(newestRequestMillis, entry.key().getRequestMillis());
     }
 
     /** Completes and syncs the file. */
@@ -55,7 +57,9 @@ final class IdRunWriter implements Closeable {
         bucketWriter.flush();
         file.sync();
         return new IdRun(
-                directory, new IdRunInfo(fileNumber, entryCount, bucketCount, bucketWriter.getOffset(), digest));
+                directory,
+                new IdRunInfo(
+                        fileNumber, entryCount, bucketCount, bucketWriter.getOffset(), newestRequestMillis, digest));
     }
 
     private void writeBucketsBefore(int endIndex) throws IOException {

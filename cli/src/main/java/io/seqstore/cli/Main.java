@@ -27,7 +27,10 @@ import picocli.CommandLine.Command;
             BenchCommand.class,
             VerifyCommand.class,
             SecurityCommand.class,
-            StatusCommand.class
+            StatusCommand.class,
+            SafeToStopCommand.class,
+            DrainCommand.class,
+            PromoteStaleCommand.class
         })
 public final class Main {
     private Main() {}

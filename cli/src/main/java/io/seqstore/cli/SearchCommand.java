@@ -139,7 +139,7 @@ final class SearchCommand implements Callable<Integer> {
                 .putObject(timeField)
                 .put("order", order)
                 .put("unmapped_type", "date")
-                .put("numeric_type", "date");
+                .put("format", "epoch_millis");
         body.withArray("/query/bool/filter")
                 .addObject()
                 .putObject("query_string")

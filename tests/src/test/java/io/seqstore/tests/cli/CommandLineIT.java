@@ -1,0 +1,174 @@
+package io.seqstore.tests.cli;
+
+import static io.seqstore.tests.cli.CommandResult.runSeqstore;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands and monitoring endpoints that operators use, on one 3-process cluster. */
+class CommandLineIT {
+    private static TestCluster cluster;
+    private static JsonClient client;
+    private static String urlOption;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster =
+                TestCluster.builder(3).withSetting("node.rack", "<b>{node}</b>").start();
+        client = cluster.getClient();
+        urlOption = "--url=" + client.getBaseUrl();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void ingestedFileIsSearchableAndConsistent() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("app.log"),
+                "\uFEFF{\"@timestamp\":\"2020-01-01T00:00:00Z\",\"message\":\"disk full\",\"code\":28}\r\n\r\nplain disk \u001B[31m line\r\nother\r\n");
+        assertThat(runSeqstore("ingest", urlOption, "--index=files", file.toString())
+                        .requireStatus(0))
+                .contains("3 documents stored, 0 lines rejected");
+        client.post("/files/_refresh").requireSuccess();
+        cluster.waitForGreen();
+
+        assertThat(runSeqstore("search", urlOption, "--index=files", "disk").requireStatus(0))
+                .containsSubsequence(
+                        "2020-01-01T00:00:00Z  disk full  code=28", "plain disk \\x1b[31m line", "2 of 2 matching");
+        assertThat(runSeqstore("verify", urlOption, "files").requireStatus(0)).contains("all copies are identical");
+        assertThat(runSeqstore("status", urlOption, "--watch").requireStatus(0)).contains("is green", "node-3");
+        assertThat(runSeqstore("ingest", urlOption, "--index=files", "--format=ndjson", file.toString())
+                        .requireStatus(1))
+                .contains("app.log:3: rejected: invalid JSON", "1 documents stored, 2 lines rejected");
+    }
+
+    @Test
+    void followPrintsEachNewDocumentOnce() throws Exception {
+        Consumer<String> addDocument = second -> client.post(
+                        "/followed/_doc?refresh=true", Map.of("@timestamp", "2020-01-01T00:00:" + second + "Z"))
+                .requireSuccess();
+        addDocument.accept("10");
+        Path output = directory.resolve("output");
+        Process process = new ProcessBuilder(
+                        CommandResult.createSeqstoreCommand("search", urlOption, "--index=followed", "--follow"))
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        try {
+            for (String second : List.of("10", "20", "15")) {
+                if (!second.equals("10")) {
+                    addDocument.accept(second);
+                }
+                Polling.waitUntil(
+                        "second " + second + " is printed",
+                        Duration.ofMinutes(2),
+                        () -> contentOf(output.toFile()).contains(second + "Z"));
+            }
+            assertThat(Files.readAllLines(output)).hasSize(3);
+        } finally {
+            process.destroy();
+        }
+    }
+
+    @Test
+    void operatorCommandsRefuseWhatIsUnsafe() throws Exception {
+        client.put("/operated", Map.of("settings", Map.of("number_of_shards", 1)))
+                .requireSuccess();
+        cluster.waitForGreen();
+        runSeqstore("safe-to-stop", urlOption, "--rack=<b>node-1</b>").requireStatus(0);
+        assertThat(runSeqstore("safe-to-stop", urlOption, "--nodes=node-1,node-2")
+                        .requireStatus(1))
+                .contains("NOT safe");
+        assertThat(runSeqstore("promote-stale", urlOption, "--index=operated", "--shard=0", "--node=node-1")
+                        .requireStatus(1))
+                .contains("nothing was changed");
+        assertThat(runSeqstore("drain", urlOption, "node-3").requireStatus(1)).contains("no other node can take");
+        runSeqstore("drain", urlOption, "node-3", "--cancel").requireStatus(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ingest", "overwrite", "put", "get"})
+    void benchFindsNoWrongAnswer(String workload) throws Exception {
+        String output = runSeqstore(
+                        "bench",
+                        urlOption,
+                        "--json",
+                        "--workload=" + workload,
+                        "--shards=2",
+                        "--writers=4",
+                        "--bulk-size=200",
+                        "--rate=2000",
+                        "--keys=2000",
+                        "--warmup=0",
+                        "--duration=3",
+                        "--searches-per-second=6")
+                .requireStatus(0);
+        assertThat(output).contains("\"wrong_answers\":0", "\"failed_documents\":0");
+    }
+
+    @Test
+    void metricsIncludeEverySeriesOfTheAlertRules() throws Exception {
+        List<String> seriesNames = Pattern.compile("seqstore_\\w+")
+                .matcher(Files.readString(CommandResult.HOME.resolve("config/prometheus-alerts.yml")))
+                .results()
+                .map(match -> "\n" + match.group())
+                .toList();
+        assertThat(client.get("/metrics").text()).contains(seriesNames);
+        assertThat(client.get("/_health/ready").text()).isEqualTo("ready\n");
+    }
+
+    @Test
+    @Tag("external")
+    void statusPageRendersInChromiumAndKeepsTextAsText() throws Exception {
+        assumeTrue(System.getenv("SEQSTORE_TEST_TOOLS") != null, "SEQSTORE_TEST_TOOLS is unset");
+        client.put("/shown-on-page", Map.of("settings", Map.of("number_of_shards", 3)))
+                .requireSuccess();
+        List<String> command = new ArrayList<>(List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + directory,
+                "--virtual-time-budget=1500",
+                "--dump-dom",
+                client.getBaseUrl() + "/_ui"));
+        if (System.getProperty("user.name").equals("root")) {
+            command.add(1, "--no-sandbox");
+        }
+        Polling.waitUntil(
+                "the overview has the index",
+                Duration.ofMinutes(1),
+                () -> client.get("/_cluster/overview").text().contains("shown-on-page"));
+        assertThat(CommandResult.runCommand(command).requireStatus(0))
+                .contains("<td>shown-on-page</td>", "title=\"shard 2: ", "<td>&lt;b&gt;node-3&lt;/b&gt;</td>");
+    }
+}

@@ -18,9 +18,9 @@ import java.util.regex.Pattern;
 
 /** The syntax of index, alias and data stream names. */
 public final class IndexNames {
+    public static final int MAX_NAME_BYTES = 255;
     static final String BACKING_INDEX_PREFIX = ".ds-";
 
-    private static final int MAX_NAME_BYTES = 255;
     private static final Pattern INVALID_PART = Pattern.compile("[\\\\/*?\"<>| ,#:\\p{Cc}\\p{Cs}]|^[-_+]|^\\.{0,2}$");
     private static final Pattern BACKING_INDEX = Pattern.compile("\\.ds-(.+)-\\d{4}\\.\\d{2}\\.\\d{2}-\\d+");
     private static final Pattern NUMBERED_NAME = Pattern.compile("(.*-)(\\d{1,18})(>?)");

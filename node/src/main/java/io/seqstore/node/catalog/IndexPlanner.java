@@ -107,9 +107,12 @@ public final class IndexPlanner {
     }
 
     public void deleteDataStream(String name) {
-        List<String> indexNames = getGroup(name).listIndexNames();
+
         editedGroups.put(name, new IndexGroup(true, List.of()));
-        indexNames.forEach(indexName -> deleteIndex(metadata.getIndex(indexName)));
+        // Selecting by name includes the successor left by an interrupted rollover.
+        metadata.getIndices().stream()
+                .filter(index -> IndexNames.getResourceName(index.name()).equals(name))
+                .forEach(this::deleteIndex);
     }
 
     public void addAlias(String providedAlias, String indexName, @Nullable Boolean isWriteIndex) {
@@ -192,7 +195,7 @@ public final class IndexPlanner {
     }
 
     /** An absent group is an alias without members. */
-    private IndexGroup getGroup(String name) {
+    IndexGroup getGroup(String name) {
         IndexGroup stored = IndexGroup.ENTRIES.findValue(metadata, name);
         return editedGroups.getOrDefault(name, stored != null ? stored : new IndexGroup(false, List.of()));
     }

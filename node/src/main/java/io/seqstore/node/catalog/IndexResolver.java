@@ -53,7 +53,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
 
     /** Throws a 403 unless {@code isAllowed} accepts the index, or its data stream. */
     public static void checkAuthorization(Predicate<String> isAllowed, String indexName) {
-        String resourceName = IndexNames.getResourceName(indexName);
+        String resourceName = IndexNames.getResourceName(IndexNames.resolveDateMath(indexName));
         if (!isAllowed.test(resourceName)) {
             throw new StoreException(
                     403, "security_exception", "action is unauthorized on index [" + resourceName + "]");

@@ -85,7 +85,12 @@ public final class MetadataAccess {
                 ClusterMetadata committed = changes.isEmpty()
                         ? current
                         : controller.executeTransaction(changes).join();
-                queryPeers(listPeers(), committed.getVersion()).join();
+                // A peer that lacks a new index asks the controller, so only other changes need to reach it first.
+                if (!changes.stream()
+                        .allMatch(change -> change instanceof MetadataChange.CreateIndex
+                                || change instanceof MetadataChange.RequireEntry)) {
+                    queryPeers(listPeers(), committed.getVersion()).join();
+                }
                 return committed;
             } catch (CompletionException failure) {
                 // The planner reports an existing index itself, unless that outcome is acceptable to it.
@@ -135,7 +140,7 @@ public final class MetadataAccess {
                 peer -> transport
                         .request(
                                 peer,
-                                Lane.CONTROL,
+                                Lane.SEARCH,
                                 WAIT_FOR_VERSION_MESSAGE,
                                 new WireWriter().writeVarLong(minimumVersion),
                                 PEER_TIMEOUT)

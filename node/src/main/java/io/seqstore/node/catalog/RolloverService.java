@@ -55,6 +55,7 @@ public final class RolloverService {
         }
         String plannedName = planSuccessor(new IndexPlanner(metadata, IndexDefinition.EMPTY), request, source);
         IndexResolver.checkAuthorization(isAllowed, plannedName);
+        request.definition.aliases().keySet().forEach(alias -> IndexResolver.checkAuthorization(isAllowed, alias));
         RolloverConditions.Evaluation evaluation = request.conditions.evaluateIndex(
                 FaultPoints.getWallClockMillis() - source.creationTimeMillis(),
                 admin.getCopyStatistics(List.of(source)).join());
@@ -82,6 +83,7 @@ public final class RolloverService {
     }
 
     private static String planSuccessor(IndexPlanner planner, Request request, IndexMetadata source) {
+        requireWriteIndex(planner, request.groupName, source);
         Optional<String> existing = findSuccessor(planner.getMetadata(), source);
         if (existing.isPresent()) {
             return existing.get();
@@ -99,20 +101,30 @@ public final class RolloverService {
                 ? request.newIndexName
                 : IndexNames.incrementGeneration(
                         source.settings().getValues().getOrDefault(IndexPlanner.PROVIDED_NAME_KEY, source.name()));
-        return planner.createIndex(name, definition);
+        String successorName = planner.createIndex(name, definition);
+        if (planner.getGroup(request.groupName).findMember(successorName) != null) {
+            throw StoreException.ofIllegalArgument("rollover alias [" + request.groupName
+                    + "] must not be among the [aliases] of the new index or its template");
+        }
+        return successorName;
     }
 
-    private static void planSwitch(IndexPlanner planner, String groupName, IndexMetadata source, String successorName) {
-        IndexGroup group = IndexGroup.ENTRIES.findValue(planner.getMetadata(), groupName);
-        if (group != null && group.hasWriteIndex(successorName)) {
-            return;
-        }
-        if (group == null || !group.hasWriteIndex(source.name())) {
+    private static IndexGroup requireWriteIndex(IndexPlanner planner, String groupName, IndexMetadata source) {
+        IndexGroup group = planner.getGroup(groupName);
+        if (!group.hasWriteIndex(source.name()) || planner.getMetadata().findIndex(source.indexId()) == null) {
             throw new StoreException(
                     409,
                     "illegal_state_exception",
                     "the write index of [" + groupName + "] changed during the rollover");
         }
+        return group;
+    }
+
+    private static void planSwitch(IndexPlanner planner, String groupName, IndexMetadata source, String successorName) {
+        if (planner.getGroup(groupName).hasWriteIndex(successorName)) {
+            return;
+        }
+        IndexGroup group = requireWriteIndex(planner, groupName, source);
         if (group.isDataStream()) {
             planner.appendBackingIndex(groupName, successorName);
         } else if (group.requireWriteMember(groupName).isWriteIndex() == null) {

@@ -31,15 +31,15 @@ final class ActionLineCache {
      * @param idStart the position after the opening quote of the id, or -1
      */
     void addLine(WriteHeader header, int start, int idStart, int end) {
-        if (end > bodyEnd || header.failure() != null) {
-            return;
-        }
+
         if (lines.size() == CAPACITY) {
             lines.removeLast();
         }
         int idEnd = idStart < 0 ? -1 : skipPlainCharacters(idStart);
+        boolean hasPlainId = idEnd >= 0
+                && decodeId(idStart, idEnd - idStart).equals(header.item().id());
         lines.addFirst(
-                idEnd >= 0 && body[idEnd] == '"'
+                hasPlainId
                         ? new ParsedLine(header, start, idStart, idEnd, end)
                         : new ParsedLine(header, start, end, end, end));
     }
@@ -60,7 +60,7 @@ final class ActionLineCache {
             if (idLength > 0
                     && idLength <= WriteHeader.MAX_ID_BYTES
                     && matchRange(idStart + idLength, line.idEnd, line.end)) {
-                return line.header.withId(new String(body, idStart, idLength, StandardCharsets.ISO_8859_1));
+                return line.header.withId(decodeId(idStart, idLength));
             }
         }
         return null;
@@ -73,6 +73,10 @@ final class ActionLineCache {
     private boolean matchRange(int position, int expectedStart, int expectedEnd) {
         matchEnd = position + (expectedEnd - expectedStart);
         return matchEnd <= bodyEnd && Arrays.equals(body, position, matchEnd, body, expectedStart, expectedEnd);
+    }
+
+    private String decodeId(int start, int length) {
+        return new String(body, start, length, StandardCharsets.ISO_8859_1);
     }
 
     private int skipPlainCharacters(int position) {

@@ -11,6 +11,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.rest.http.RequestBody;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -24,6 +25,10 @@ final class BulkParser {
     /** An item's share of the bookkeeping and of the response. */
     private static final int MEMORY_BYTES_PER_ITEM = 400;
 
+    /** An error quotes its input twice, in a response buffer that grows by doubling. */
+    private static final int MEMORY_BYTES_PER_QUOTED_BYTE = 8;
+
+    private static final int MAX_ACTION_LINE_BYTES = 64 * 1024;
     private static final int ITEMS_PER_RESERVATION = 256;
     private static final Map<String, WriteAction> ACTIONS = Map.of(
             "index",
@@ -44,6 +49,7 @@ final class BulkParser {
     private final JsonValidator validator;
     private final ActionLineCache recentLines;
     private final WriteItems items;
+    private final long memoryBytesPerItem;
     private int position;
 
     /** @param parameters the request's parameters, which are the defaults of its items */
@@ -56,6 +62,11 @@ final class BulkParser {
         validator = new JsonValidator(bytes, end, true);
         recentLines = new ActionLineCache(bytes, end);
         items = new WriteItems(bytes, maxDocumentBytes);
+        long defaultsLength = 0;
+        for (String name : List.of("index", "routing", "pipeline", "require_alias", "require_data_stream")) {
+            defaultsLength += requireNonNullElse(parameters.apply(name), "").length();
+        }
+        memoryBytesPerItem = MEMORY_BYTES_PER_ITEM + MEMORY_BYTES_PER_QUOTED_BYTE * defaultsLength;
     }
 
     WriteItems parseItems() {
@@ -88,7 +99,7 @@ final class BulkParser {
             parseSource(header);
         }
         if (items.getItemCount() % ITEMS_PER_RESERVATION == 0) {
-            body.reserveMemory((long) ITEMS_PER_RESERVATION * MEMORY_BYTES_PER_ITEM);
+            body.reserveMemory(ITEMS_PER_RESERVATION * memoryBytesPerItem);
         }
     }
 
@@ -108,6 +119,9 @@ final class BulkParser {
     private @Nullable WriteHeader parseActionLine() {
         int start = position;
         position = body.findLineEnd(start) + 1;
+        if (position - start > MAX_ACTION_LINE_BYTES) {
+            throw createMalformedLineError("it exceeds " + MAX_ACTION_LINE_BYTES + " bytes");
+        }
         try (JsonParser parser = Json.MAPPER.createParser(bytes, start, position - 1 - start)) {
             JsonToken first =
                     parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
@@ -127,7 +141,11 @@ final class BulkParser {
                 throw createMalformedLineError("expected the end of the line after action [" + actionName + "]");
             }
             WriteHeader header = createHeader(action, fields);
-            recentLines.addLine(header, start, idOffset < 0 ? -1 : start + idOffset + 1, position);
+            if (header.failure() != null) {
+                body.reserveMemory((long) MEMORY_BYTES_PER_QUOTED_BYTE * (position - start));
+            } else if (position < end) {
+                recentLines.addLine(header, start, idOffset < 0 ? -1 : start + idOffset + 1, position);
+            }
             return header;
         } catch (IOException failure) {
             throw createMalformedLineError(

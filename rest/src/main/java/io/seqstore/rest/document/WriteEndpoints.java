@@ -11,6 +11,7 @@ import io.seqstore.rest.http.RequestBody;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.indices.IndexParameters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -113,8 +114,7 @@ public final class WriteEndpoints {
             RestRequest request, Supplier<WriteItems> parser, Function<WriteResponse, RestResponse> renderer) {
         Duration timeout = request.getDurationParameter("timeout", DEFAULT_TIMEOUT);
         String refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
-        // Every write waits for all in-sync copies; index.min_in_sync_copies sets how many those must be.
-        request.getChoiceParameter("wait_for_active_shards", "1", "0");
+
         Executor executor = request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : workers;
         return CompletableFuture.completedFuture(parser)
                 .thenComposeAsync(
@@ -134,9 +134,14 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<BulkResults> resolveAndWrite(RestRequest request, WriteItems items, Duration timeout) {
+        int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
         for (WriteTarget target : items.getTargets()) {
             CompletableFuture<?> resolution = target.resolveIndex(catalog, request::isIndexAllowed);
+            if (minimumCopies > 1) {
+                resolution = resolution.thenRunAsync(
+                        () -> target.waitForActiveShards(catalog, minimumCopies, timeout), Thread::startVirtualThread);
+            }
             if (!resolution.isDone()) {
                 pendingTargets.add(resolution);
             }

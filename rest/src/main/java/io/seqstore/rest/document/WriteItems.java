@@ -43,8 +43,9 @@ final class WriteItems {
         WriteTarget.Name name;
         WriteItem item;
         try {
-            if (indexName.isEmpty()) {
-                throw WriteHeader.createValidationError("[_index] is missing");
+            if (indexName.isEmpty() || indexName.length() > IndexNames.MAX_NAME_BYTES) {
+                throw WriteHeader.createValidationError(
+                        "[_index] is missing or exceeds " + IndexNames.MAX_NAME_BYTES + " bytes");
             }
             name = new WriteTarget.Name(
                     IndexNames.resolveDateMath(indexName),

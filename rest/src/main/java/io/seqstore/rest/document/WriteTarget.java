@@ -13,6 +13,7 @@ import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.Templates;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,15 @@ final class WriteTarget {
                                 : catalog.createWriteTarget(name.text));
     }
 
-    void bindIndex(ClusterMetadata metadata, Predicate<String> isAllowed) {
+    /** Blocks until every shard has {@code minimumCopies} started copies, or records a failure after {@code timeout}. */
+    void waitForActiveShards(Catalog catalog, int minimumCopies, Duration timeout) {
+        if (index != null && !catalog.waitForActiveShards(index.name(), minimumCopies, timeout)) {
+            failure = StoreException.ofUnavailableShard(
+                    "index [" + index.name() + "] has too few started copies for [wait_for_active_shards]");
+        }
+    }
+
+    private void bindIndex(ClusterMetadata metadata, Predicate<String> isAllowed) {
         IndexMetadata writeIndex = Catalog.findWriteIndex(metadata, name.text);
         IndexResolver.checkAuthorization(isAllowed, writeIndex == null ? name.text : writeIndex.name());
         boolean isGroup = writeIndex != null && !writeIndex.name().equals(name.text);

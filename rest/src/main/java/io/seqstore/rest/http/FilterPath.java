@@ -69,10 +69,13 @@ public record FilterPath(Set<List<String>> includes, Set<List<String>> excludes)
                 remaining.add(pattern.subList(start + 1, pattern.size()));
             }
         }
-        int dotIndex = name.indexOf('.', 1);
-        if (dotIndex > 0) {
-            remaining.addAll(advancePatterns(
-                    advancePatterns(patterns, name.substring(0, dotIndex)), name.substring(dotIndex + 1)));
+        if (name.indexOf('.') >= 0) {
+            // A dotted name also matches as nested fields.
+            Set<List<String>> nested = patterns;
+            for (String segment : name.split("\\.", -1)) {
+                nested = advancePatterns(nested, segment);
+            }
+            remaining.addAll(nested);
         }
         return remaining;
     }

@@ -19,8 +19,8 @@ public final class RequestBody {
     private static final PooledByteBufAllocator POOL = new PooledByteBufAllocator(false, 1, 0, 8192, 9, 0, 0, false);
 
     private static final int MIN_POOLED_BYTES = 32 * 1024;
-    /** A client must send data before it can make the server allocate more than this. */
-    private static final int MAX_INITIAL_CAPACITY_BYTES = 1024 * 1024;
+    /** Content-Length alone allocates nothing: capacity is at most this multiple of the bytes received. */
+    private static final int MAX_CAPACITY_FACTOR = 32;
 
     private static final int INFLATE_STEP_BYTES = 16 * 1024;
 
@@ -84,7 +84,7 @@ public final class RequestBody {
             return;
         }
         long preferredBytes = declaredLengthBytes > 0
-                ? Math.min(declaredLengthBytes, Math.max(MAX_INITIAL_CAPACITY_BYTES, 8L * buffer.capacity()))
+                ? Math.min(declaredLengthBytes, MAX_CAPACITY_FACTOR * requiredBytes)
                 : Math.min(maxLengthBytes, 2L * buffer.capacity());
         int capacityBytes = (int) Math.max(requiredBytes, preferredBytes);
         reserveMemory(capacityBytes - buffer.capacity());
@@ -108,7 +108,10 @@ public final class RequestBody {
         try (InputStream source = new ByteBufInputStream(compressed, true);
                 InputStream input =
                         isGzip ? new GZIPInputStream(source, INFLATE_STEP_BYTES) : new InflaterInputStream(source)) {
-            ensureCapacity(Math.min(expectedBytes, Math.min(maxLengthBytes, 64L * compressed.writerIndex())) + 1);
+            ensureCapacity(Math.min(
+                            expectedBytes,
+                            Math.min(maxLengthBytes, (long) MAX_CAPACITY_FACTOR * compressed.writerIndex()))
+                    + 1);
             while (buffer.writeBytes(input, buffer.writableBytes()) >= 0) {
                 checkLength(getLength());
                 ensureCapacity(getLength() + 1L);

@@ -28,6 +28,7 @@ public record RestResponse(
         int status, String contentType, byte[] body, int length, Map<String, String> headers, boolean isFiltered) {
     public static final String JSON_TYPE = "application/json";
 
+    private static final int MAX_UNCHARGED_BYTES = 16 * 1024;
     private static final Logger LOGGER = LoggerFactory.getLogger(RestResponse.class);
     private static final ObjectReader EXACT_READER = Json.MAPPER
             .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -105,10 +106,15 @@ public record RestResponse(
             return this;
         }
         try {
-            request.getBody().reserveMemory((long) RestRequest.TREE_BYTES_PER_JSON_BYTE * length);
+            if (length > MAX_UNCHARGED_BYTES) {
+                request.getBody().reserveMemory((long) RestRequest.TREE_BYTES_PER_JSON_BYTE * length);
+            }
         } catch (StoreException insufficientMemory) {
-            // The request has taken effect, so an error that invites a retry would be wrong.
-            return this;
+            // Only indentation is optional. Writes filter their own responses, so an applied write never fails here.
+            if (filter.includesSubtree()) {
+                return this;
+            }
+            throw insufficientMemory;
         }
         RestResponse formatted = generateJson(status, generator -> {
             JsonNode kept = filter.filterValue(EXACT_READER.readTree(body, 0, length));

@@ -82,8 +82,7 @@ public final class IndexEndpoints {
                 .aliases()
                 .keySet()
                 .forEach(alias -> IndexResolver.checkAuthorization(request::isIndexAllowed, alias));
-        int minimumCopies = request.parseParameter(
-                "wait_for_active_shards", 1, text -> text.equals("all") ? Integer.MAX_VALUE : Integer.parseInt(text));
+        int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
         catalog.commitPlan(planner -> planner.createIndex(providedName, definition));
         boolean isActive = minimumCopies == 0 || catalog.waitForActiveShards(name, minimumCopies, timeout);

@@ -61,6 +61,11 @@ public final class IndexParameters {
                 .toList();
     }
 
+    public static int getMinimumActiveCopies(RestRequest request) {
+        return request.parseParameter(
+                "wait_for_active_shards", 1, text -> text.equals("all") ? Integer.MAX_VALUE : Integer.parseInt(text));
+    }
+
     public static Duration getTimeout(RestRequest request) {
         return request.getDurationParameter("timeout", Duration.ofSeconds(30));
     }

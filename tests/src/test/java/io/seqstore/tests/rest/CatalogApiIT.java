@@ -137,6 +137,20 @@ class CatalogApiIT extends SharedCluster {
     }
 
     @Test
+    void keepsWriteIndexUntilSuccessorAcceptsWrites() {
+        first.sendRequest("PUT /staged-000001 {'aliases':{'staged':{}}}");
+        first.checkError("POST /staged/_rollover {'aliases':{'staged':{}}}", 400, "rollover alias");
+        first.checkError(
+                "POST /staged/_rollover?timeout=10ms {'settings':{'number_of_replicas':3,'min_in_sync_copies':4}}",
+                503,
+                "still the write index");
+        second.checkResponse("POST /staged/_doc {}", 201, "{'_index':'staged-000001'}");
+        first.sendRequest("PUT /staged-000002/_settings {'number_of_replicas':2,'min_in_sync_copies':null}");
+        first.checkResponse("POST /staged/_rollover", 200, "{'new_index':'staged-000002'}");
+        second.checkResponse("POST /staged/_doc {}", 201, "{'_index':'staged-000002'}");
+    }
+
+    @Test
     void rollsOverBySizeAndAgeAndDeletesByAge() {
         String policy =
                 "PUT /_ilm/policy/short {'policy':{'phases':{'hot':{'actions':{'rollover':{%s}}},'delete':{'min_age':'%s','actions':{'delete':{}}}}}}";

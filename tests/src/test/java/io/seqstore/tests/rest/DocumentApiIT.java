@@ -145,6 +145,16 @@ class DocumentApiIT extends SharedCluster {
     }
 
     @Test
+    void failsWholeBulkWhenNoItemCanBeStoredYet() {
+        first.sendRequest("PUT /degraded {'settings':{'number_of_replicas':3}}");
+        first.checkError(
+                "POST /degraded/_bulk?wait_for_active_shards=all&timeout=10ms {'index':{}}\n{}\n",
+                503,
+                "wait_for_active_shards");
+        first.checkResponse("POST /degraded/_doc?wait_for_active_shards=3 {}", 201, "{'_seq_no':0}");
+    }
+
+    @Test
     void filtersBulkResponses() {
         String body = " {'create':{}}\n{}\n";
         first.checkText(
@@ -173,6 +183,8 @@ class DocumentApiIT extends SharedCluster {
                 "POST /limits/_bulk " + "{'index':{}}\n{}\n".repeat(1_000_000), 413, "http.max_in_flight_bytes");
         first.checkError(
                 "POST /limits/_mget {'docs':[" + "{},".repeat(6_000_000) + "{}]}", 413, "http.max_in_flight_bytes");
+        first.checkStatus(
+                "POST /limits/_bulk?pipeline=" + "p".repeat(10_000) + " " + "{'index':{}}\n{}\n".repeat(50_000), 413);
         String line = "{'index':{}}\n{'text':'" + "a".repeat(1000) + "'}\n";
         first.checkText("POST /limits/_bulk?filter_path=errors " + line.repeat(20_000), "{'errors':false}");
         assertThat(first.countDocuments("limits")).isEqualTo(20_003);

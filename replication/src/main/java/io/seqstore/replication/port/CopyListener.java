@@ -17,7 +17,7 @@ public interface CopyListener {
     enum CloseReason {
         /** The files are about to be deleted. */
         DELETED,
-        /** A file copy is about to replace the history; {@link #onCopyOpened} follows if that succeeds. */
+        /** A file copy is about to replace the history; {@link #onCopyOpened} follows unless the copy fails. */
         REPLACED,
         /** The copy failed and keeps its files. If it is rebuilt, {@link #DELETED} follows. */
         FAILED

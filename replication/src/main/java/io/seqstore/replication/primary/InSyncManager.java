@@ -134,7 +134,7 @@ final class InSyncManager {
                 RemovalPolicy.Cause cause = RemovalPolicy.findRemovalCause(copy, peer, peer.session.getHealth());
                 if (cause != null) {
                     removals.put(peer, cause);
-                } else if (RemovalPolicy.isResponsive(peer.session.getHealth())) {
+                } else if (peer.session.getHealth().isResponsive(copy.getNowMillis())) {
                     responsiveCount++;
                 }
             }

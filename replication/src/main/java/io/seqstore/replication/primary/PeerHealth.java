@@ -1,5 +1,6 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.replication.copy.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /** What the primary has itself observed about a copy during one session. */
@@ -7,6 +8,7 @@ final class PeerHealth {
     private final ProgressMonitor checkpointProgress = new ProgressMonitor();
     private final ProgressMonitor confirmationProgress = new ProgressMonitor();
     private long lastMessageMillis;
+    private long unresponsiveUntilMillis;
     private boolean disconnected;
     private @Nullable String failure;
 
@@ -31,6 +33,14 @@ final class PeerHealth {
     void addSample(long checkpoint, long expectedCheckpoint, long round, long expectedRound, long nowMillis) {
         checkpointProgress.addSample(checkpoint, expectedCheckpoint, nowMillis);
         confirmationProgress.addSample(round, expectedRound, nowMillis);
+        if (checkpointProgress.isHalfOverdue() || confirmationProgress.isHalfOverdue()) {
+            unresponsiveUntilMillis = nowMillis + Timeouts.STALL_MILLIS / 2;
+        }
+    }
+
+    /** Returns whether the copy may count toward the minimum when another is removed. Load stalls copies together. */
+    boolean isResponsive(long nowMillis) {
+        return nowMillis >= unresponsiveUntilMillis;
     }
 
     @Nullable

@@ -11,6 +11,7 @@ import io.seqstore.replication.log.RangeSet;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,17 +26,22 @@ final class PeerSession implements HistoryStream.Target {
     private final CopyContext copy;
     private final CopyLog log;
     private final Peer peer;
-    private final long id;
+    private final LongSupplier idAllocator;
     private final String reason;
     private final PeerHealth health;
     private final RangeSet durableSlots = new RangeSet();
     private final ResendTimer resendTimer = new ResendTimer();
     private @Nullable SnapshotSender snapshotSender;
     private @Nullable HistoryStream stream;
+    private long id;
+    private boolean reported;
     private int windowBytes;
 
     /** The primary's {@code maxSeqNo} when the copy joined the live stream. */
     private long liveAfterSeqNo = Long.MAX_VALUE;
+
+    /** No copy can have compacted beyond this before the report lowered the retention floor. */
+    private long compactableSeqNo;
 
     private boolean catchUpInTransit;
     private long announcedGlobalCheckpoint = -1;
@@ -47,11 +53,12 @@ final class PeerSession implements HistoryStream.Target {
     /** What had been sent when the unanswered probe was first sent, or null if there is no such probe. */
     private @Nullable RangeSet probedSlots;
 
-    PeerSession(CopyContext copy, Peer peer, long id, String reason) {
+    PeerSession(CopyContext copy, Peer peer, LongSupplier idAllocator, String reason) {
         this.copy = copy;
         this.log = copy.getLog();
         this.peer = peer;
-        this.id = id;
+        this.idAllocator = idAllocator;
+        id = idAllocator.getAsLong();
         this.reason = reason;
         health = new PeerHealth(copy.getNowMillis());
     }
@@ -78,16 +85,16 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     boolean hasReported() {
-        return stream != null || snapshotSender != null;
+        return reported;
     }
 
     boolean isLive() {
         return liveAfterSeqNo != Long.MAX_VALUE;
     }
 
-    /** Returns whether the copy has fsynced everything from before it joined the live stream. */
+    /** Returns whether the copy has fsynced everything from before it joined the live stream, and could replay after a crash. */
     boolean isCaughtUp() {
-        return durableSlots.getCheckpoint() >= liveAfterSeqNo;
+        return durableSlots.getCheckpoint() >= liveAfterSeqNo && peer.retainedSeqNo >= compactableSeqNo;
     }
 
     void onMessage(ToPrimary payload) {
@@ -225,12 +232,18 @@ final class PeerSession implements HistoryStream.Target {
         if (stream != null || report.copyId() != peer.identity.copyId()) {
             return;
         }
+        reported = true;
         long unreplayableSeqNo = log.getStore().getUnreplayableSeqNo();
         if (report.historyId() != log.getHistoryId()) {
             startFileCopy("historyId=" + report.historyId() + " differs from the primary's " + log.getHistoryId());
         } else if (report.globalCheckpoint() < unreplayableSeqNo) {
             startFileCopy("globalCheckpoint=" + report.globalCheckpoint()
                     + " is below compacted history, which ends at seqNo=" + unreplayableSeqNo);
+        } else if (snapshotSender != null) {
+            // The installation discarded the copy's tail. A new id invalidates delayed acknowledgments of that tail.
+            close();
+            id = idAllocator.getAsLong();
+            resendTimer.restart(copy.getNowMillis());
         } else {
             startReplay(report, unreplayableSeqNo);
         }
@@ -252,7 +265,6 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     private void startReplay(ToPrimary.Report report, long unreplayableSeqNo) {
-        close();
         long checkpoint = report.globalCheckpoint();
         RangeSet heldSlots = RangeSet.copyOf(report.heldRanges());
         heldSlots.addRange(0, checkpoint);
@@ -260,6 +272,7 @@ final class PeerSession implements HistoryStream.Target {
         long firstSeqNo = Math.min(peer.isInSync() ? checkpoint + 1 : checkpoint, log.getGlobalCheckpoint() + 1);
         stream = new HistoryStream(copy, this, Math.max(firstSeqNo, unreplayableSeqNo + 1), heldSlots);
         durableSlots.addRange(0, checkpoint);
+        compactableSeqNo = log.getGlobalCheckpoint();
         peer.retainedSeqNo = report.persistedGlobalCheckpoint();
         windowBytes = report.windowBytes();
         quietSinceMillis = copy.getNowMillis();

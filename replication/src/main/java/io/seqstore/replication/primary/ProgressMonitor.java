@@ -45,7 +45,15 @@ final class ProgressMonitor {
 
     /** Returns whether the value stalled, or kept lagging, past its deadline. */
     boolean isOverdue() {
-        return getStallMillis() >= Timeouts.STALL_MILLIS
-                || (behind && accumulatedLagMillis >= Timeouts.SUSTAINED_LAG_MILLIS);
+        return hasUsedDeadlineShare(1);
+    }
+
+    boolean isHalfOverdue() {
+        return hasUsedDeadlineShare(0.5);
+    }
+
+    private boolean hasUsedDeadlineShare(double share) {
+        return getStallMillis() >= share * Timeouts.STALL_MILLIS
+                || (behind && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS);
     }
 }

@@ -44,9 +44,4 @@ final class RemovalPolicy {
         }
         return null;
     }
-
-    /** Returns whether a copy may count toward the minimum when another is removed. Copies often stall together. */
-    static boolean isResponsive(PeerHealth health) {
-        return health.getStallMillis() < Timeouts.STALL_MILLIS / 2;
-    }
 }

@@ -79,7 +79,7 @@ final class ReplicationGroup {
                 peer.session = new PeerSession(
                         copy,
                         peer,
-                        ++lastSessionId,
+                        () -> ++lastSessionId,
                         peer.isInSync() ? resyncReason : "catch-up of a copy that is not in sync");
             }
             if (peer.session != null) {

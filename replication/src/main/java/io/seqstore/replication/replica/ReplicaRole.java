@@ -105,6 +105,9 @@ public final class ReplicaRole implements Role {
         if (log.getHistoryId() != session.request.historyId()) {
             return;
         }
+        if (!copy.isInSync()) {
+            log.persistState(); // Admission waits for the persisted checkpoint.
+        }
         acknowledgeDurableSlots(session);
         if (copy.getRecovery().isRunning()
                 && copy.isInSync()
@@ -123,7 +126,7 @@ public final class ReplicaRole implements Role {
 
     @Override
     public boolean isIdle() {
-        return session == null || session.snapshotReceiver == null || session.snapshotReceiver.isInstalled();
+        return session == null || session.snapshotReceiver == null || session.snapshotReceiver.isFinished();
     }
 
     @Override
@@ -136,6 +139,8 @@ public final class ReplicaRole implements Role {
     private void openSession(Session newSession) {
         close("superseded by session " + newSession.id);
         session = newSession;
+        // Storage discards the chunks of a file copy when the checkpoint moves.
+        announcedGlobalCheckpoint = -1;
         ToReplica.Reconcile request = newSession.request;
         if (request.historyId() == log.getHistoryId() && request.maxSeqNo() < log.getGlobalCheckpoint()) {
             throw new HistoryConflictException("the primary's maxSeqNo=" + request.maxSeqNo()
@@ -175,7 +180,7 @@ public final class ReplicaRole implements Role {
                                 current.acknowledgedSlots = new RangeSet();
                             });
                 }
-                current.reportDue |= current.snapshotReceiver.isInstalled();
+                current.snapshotReceiver.reportOutcome();
             }
             case ToReplica.SnapshotChunk chunk -> {
                 if (current.snapshotReceiver != null) {

@@ -8,12 +8,17 @@ import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.CopyListener;
+import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.SnapshotInstaller;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The target of a file copy: it pulls chunks at the host's rate limit, then installs them atomically. */
 final class SnapshotReceiver {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
+
     private final CopyContext copy;
     private final long totalBytes;
     private final long historyId;
@@ -27,7 +32,8 @@ final class SnapshotReceiver {
     private enum Stage {
         RECEIVING,
         INSTALLING,
-        INSTALLED
+        INSTALLED,
+        ABORTED
     }
 
     SnapshotReceiver(
@@ -41,9 +47,7 @@ final class SnapshotReceiver {
         this.historyId = historyId;
         this.sender = sender;
         this.onInstalled = onInstalled;
-        installer = new BackgroundResource<>(copy.getExecutor(), failure -> {
-            throw new IllegalStateException("file copy failed: " + failure, failure);
-        });
+        installer = new BackgroundResource<>(copy.getExecutor(), this::abortFileCopy);
         copy.getRecovery().beginFileCopy(offer);
         CopyStore store = copy.getLog().getStore();
         installer.open(() -> store.beginInstall(offer.descriptor()), opened -> continueAt(opened.getNextOffset()));
@@ -56,7 +60,7 @@ final class SnapshotReceiver {
             installer.runTask(
                     target -> {
                         target.writeChunk(chunk.bytes());
-                        FaultPoints.hit("file_copy.chunk_written");
+
                         return target.getNextOffset();
                     },
                     this::continueAt);
@@ -76,8 +80,17 @@ final class SnapshotReceiver {
         return stage == Stage.INSTALLING;
     }
 
-    boolean isInstalled() {
-        return stage == Stage.INSTALLED;
+    boolean isFinished() {
+        return stage == Stage.INSTALLED || stage == Stage.ABORTED;
+    }
+
+    /** Tells the primary how the file copy ended, if it has. */
+    void reportOutcome() {
+        if (stage == Stage.INSTALLED) {
+            onInstalled.run();
+        } else if (stage == Stage.ABORTED) {
+            sender.accept(new ToPrimary.CopyFailed("the file copy was aborted"));
+        }
     }
 
     void close() {
@@ -98,6 +111,25 @@ final class SnapshotReceiver {
         }
     }
 
+    /** Returns to the old files, so that a later session can try again: a power loss can damage the chunks that a copy resumes from. */
+    private void abortFileCopy(Exception failure) {
+        CopyLog log = copy.getLog();
+        CopyState state = log.getStore().getState();
+        if (state.globalCheckpoint() != log.getGlobalCheckpoint() || state.historyId() != log.getHistoryId()) {
+            throw new IllegalStateException("file copy failed after it replaced the history", failure);
+        }
+        LOG.warn("shard {} aborts its file copy: {}", copy.getShardId(), failure.toString());
+        if (stage == Stage.INSTALLING) {
+            copy.getHost()
+                    .getPorts()
+                    .listener()
+                    .onCopyOpened(copy.getShardId(), log.getStore(), log.getGlobalCheckpoint());
+        }
+        stage = Stage.ABORTED;
+        close();
+        reportOutcome();
+    }
+
     private void installSnapshot() {
         stage = Stage.INSTALLING;
         CopyLog log = copy.getLog();
@@ -116,7 +148,8 @@ final class SnapshotReceiver {
                     log.loadFromStore();
                     copy.getRecovery().finishFileCopy();
                     listener.onCopyOpened(copy.getShardId(), log.getStore(), log.getGlobalCheckpoint());
-                    onInstalled.run();
+                    close();
+                    reportOutcome();
                 });
     }
 }

@@ -1,0 +1,2 @@
+/** The model of a shard's history and the invariants checked against it. */
+package io.seqstore.simulator.check;

@@ -1,0 +1,180 @@
+package io.seqstore.simulator.cluster;
+
+import static io.seqstore.simulator.check.InvariantViolation.checkRule;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.simulator.check.CheckedStore;
+import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.check.ShardModel;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The invariants that compare several copies with the controller's metadata. */
+public final class ClusterChecker {
+    private final SimulatedCluster cluster;
+
+    /** Copies whose present files have been in sync. */
+    private final Set<CopyKey> intactCopies = new HashSet<>();
+
+    /** The highest incarnation of each node that may have run on a disk that is now gone. */
+    private final Map<String, Long> lostIncarnationsByNode = new HashMap<>();
+
+    private record CopyKey(ShardId shardId, String nodeName) {}
+
+    ClusterChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Returns whether some in-sync copy still has the disk with which it was admitted. */
+    public boolean hasSurvivingCopy(ShardMetadata shard) {
+        return shard.inSyncCopies().stream().anyMatch(this::hasSurvived);
+    }
+
+    /** Returns whether a shard has all its copies in sync, with every checkpoint at the primary's highest slot. */
+    public boolean hasConverged(ShardMetadata shard) {
+        int copyCount = cluster.getSpec().replicaCount() + 1;
+        if (shard.primaryNode() == null
+                || shard.handoffNode() != null
+                || shard.inSyncCopies().size() != copyCount
+                || shard.assignedCopies().size() != copyCount) {
+            return false;
+        }
+        CopyStatus primary = cluster.findStatus(shard.primaryNode(), shard.shardId());
+        for (InSyncCopy member : shard.inSyncCopies()) {
+            CopyStatus status = cluster.findStatus(member.nodeName(), shard.shardId());
+            if (primary == null
+                    || status == null
+                    || !status.inSync()
+                    || status.term() != shard.primaryTerm()
+                    || status.globalCheckpoint() != primary.maxSeqNo()
+                    || !cluster.getController()
+                            .getMetadata()
+                            .getNode(member.nodeName())
+                            .isLive()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Checks the whole history and every document of each copy of a converged shard. */
+    public void checkCopiesAgree(ShardMetadata shard) {
+        ShardModel model = cluster.getModel(shard.shardId());
+        checkRule(
+                model.isAbandoned() || model.getHighestAcknowledgedSeqNo() <= model.getCommittedCheckpoint(),
+                "P6: an acknowledged write never became stable",
+                shard);
+        List<CheckedStore> stores = List.copyOf(findRunningInSyncCopies(shard).values());
+        stores.forEach(CheckedStore::checkStableHistory);
+        for (String id : model.getCommittedIds()) {
+            List<Optional<DocumentVersion>> versions = stores.stream()
+                    .map(store -> Optional.ofNullable(store.findVersion(id)).filter(version -> !version.deleted()))
+                    .distinct()
+                    .toList();
+            checkRule(versions.size() == 1, "P2: copies have different versions of a document", id, versions);
+        }
+    }
+
+    void checkInSyncCopies(ShardMetadata shard) {
+        findRunningInSyncCopies(shard)
+                .forEach((process, store) -> store.checkHoldsAcknowledged(process.getDurablePosition()));
+    }
+
+    void checkFileCopy(ShardId shardId, String nodeName) {
+        cluster.getCoverage().countState(Coverage.State.FILE_COPY);
+        boolean justified = cluster.getSpec().retentionMillis() < ClusterSpec.UNLIMITED_MILLIS
+                || cluster.getModel(shardId).isAbandoned()
+                || !intactCopies.contains(new CopyKey(shardId, nodeName));
+        checkRule(justified, "P5: a copy took a file copy within the retention window", shardId, nodeName);
+    }
+
+    void recordDiskLoss(String nodeName) {
+        intactCopies.removeIf(key -> key.nodeName().equals(nodeName));
+        lostIncarnationsByNode.put(
+                nodeName,
+                cluster.getController().getMetadata().getNode(nodeName).incarnation());
+    }
+
+    void recordFilesDeleted(ShardId shardId, String nodeName) {
+        ShardMetadata shard = cluster.getController().getMetadata().findShard(shardId);
+        boolean wasIntact = intactCopies.remove(new CopyKey(shardId, nodeName));
+        checkRule(
+                !wasIntact
+                        || shard == null
+                        || shard.findInSyncCopy(nodeName) == null
+                        || cluster.getModel(shardId).isAbandoned(),
+                "P1: the files of an in-sync copy were deleted",
+                nodeName,
+                shard);
+    }
+
+    void onShardChanged(ShardMetadata previous, ShardMetadata shard) {
+        checkInSyncCopies(shard);
+        for (InSyncCopy member : shard.inSyncCopies()) {
+            if (hasSurvived(member)) {
+                intactCopies.add(new CopyKey(shard.shardId(), member.nodeName()));
+            }
+            countStateIf(
+                    previous.primaryTerm() > 0 && previous.findInSyncCopy(member.nodeName()) == null,
+                    Coverage.State.ADMISSION);
+        }
+        previous.inSyncCopies()
+                .forEach(member ->
+                        countStateIf(shard.findInSyncCopy(member.nodeName()) == null, Coverage.State.REMOVAL));
+        if (previous.primaryTerm() > 0 && shard.primaryTerm() > previous.primaryTerm()) {
+            countPromotion(previous, shard);
+        }
+    }
+
+    private void countPromotion(ShardMetadata previous, ShardMetadata shard) {
+        long committedCheckpoint = cluster.getModel(shard.shardId()).getCommittedCheckpoint();
+        Collection<CheckedStore> stores = findRunningInSyncCopies(shard).values();
+        List<Set<Long>> tails = stores.stream()
+                .map(store -> store.getTailSeqNosAbove(committedCheckpoint))
+                .toList();
+        cluster.getCoverage().countState(Coverage.State.PROMOTION);
+        countStateIf(
+                tails.stream()
+                        .anyMatch(left ->
+                                tails.stream().anyMatch(right -> !left.containsAll(right) && !right.containsAll(left))),
+                Coverage.State.DIFFERENT_HOLES_AT_PROMOTION);
+        countStateIf(
+                stores.stream().anyMatch(store -> store.hasVoidAbove(committedCheckpoint)),
+                Coverage.State.FAILOVER_DURING_RECONCILIATION);
+        countStateIf(!previous.inSyncCopies().contains(shard.findPrimary()), Coverage.State.RESTARTED_COPY_PROMOTED);
+    }
+
+    private void countStateIf(boolean condition, Coverage.State state) {
+        if (condition) {
+            cluster.getCoverage().countState(state);
+        }
+    }
+
+    private boolean hasSurvived(InSyncCopy member) {
+        return member.incarnation() > lostIncarnationsByNode.getOrDefault(member.nodeName(), 0L);
+    }
+
+    private Map<NodeProcess, CheckedStore> findRunningInSyncCopies(ShardMetadata shard) {
+        Map<NodeProcess, CheckedStore> stores = new LinkedHashMap<>();
+        for (InSyncCopy member : shard.inSyncCopies()) {
+            NodeProcess process = cluster.getNode(member.nodeName()).findProcess();
+            CheckedStore store = process == null || process.getIncarnation() != member.incarnation()
+                    ? null
+                    : process.findStore(shard.shardId());
+            if (store != null) {
+                stores.put(process, store);
+            }
+        }
+        return stores;
+    }
+}

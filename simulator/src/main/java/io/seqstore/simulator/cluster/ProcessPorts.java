@@ -1,0 +1,207 @@
+package io.seqstore.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.state.Command;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.port.BackgroundExecutor;
+import io.seqstore.replication.port.Clock;
+import io.seqstore.replication.port.ControllerPort;
+import io.seqstore.replication.port.CopyListener;
+import io.seqstore.replication.port.CopyState;
+import io.seqstore.replication.port.CopyStorage;
+import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.HostPorts;
+import io.seqstore.replication.port.Outbox;
+import io.seqstore.simulator.check.CheckedStore;
+import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.check.InvariantViolation;
+import io.seqstore.storage.NodeStorage;
+import io.seqstore.storage.StoredCopy;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The ports of one process's shard host, on simulated time and the simulated network. */
+final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, ControllerPort, Clock, CopyListener {
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SimulatedNode node;
+    private final NodeProcess process;
+    private final NodeStorage storage;
+    private final Map<ShardId, StoredCopy> storedCopies = new HashMap<>();
+    private final Map<ShardId, CheckedStore> openStores = new HashMap<>();
+    private final List<ControllerRequest> controllerRequests = new ArrayList<>();
+
+    private record ControllerRequest(ShardId shardId, long inSyncVersion, Command command) {}
+
+    ProcessPorts(SimulatedCluster cluster, SimulatedNode node, NodeProcess process, NodeStorage storage) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.node = node;
+        this.process = process;
+        this.storage = storage;
+    }
+
+    /** An update replaces the source with its body, and is a no-op if they are equal. */
+    HostPorts toHostPorts() {
+        return new HostPorts(
+                this, this, this, this, this, (_, source, body) -> Arrays.equals(source, body) ? null : body, this);
+    }
+
+    @Nullable
+    CheckedStore findOpenStore(ShardId shardId) {
+        return openStores.get(shardId);
+    }
+
+    void compactCopy(ShardId shardId) throws IOException {
+        CheckedStore store = openStores.get(shardId);
+        if (store == null) {
+            return;
+        }
+        long previousSeqNo = store.getUnreplayableSeqNo();
+        try {
+            requireNonNull(storedCopies.get(shardId)).compact();
+        } catch (StoreException failure) {
+            InvariantViolation.checkRule(
+                    process.areFailuresExpected(), "a compaction failed without an injected fault", failure);
+        }
+        if (store.getUnreplayableSeqNo() > previousSeqNo) {
+            scheduler.traceEvent(node.getName(), "compacted", shardId, "through", store.getUnreplayableSeqNo());
+            cluster.getCoverage().countState(Coverage.State.COMPACTION);
+        }
+    }
+
+    void resendControllerRequests(ClusterMetadata metadata) {
+        controllerRequests.removeIf(request -> {
+            ShardMetadata shard = metadata.findShard(request.shardId());
+            return shard == null || shard.inSyncVersion() != request.inSyncVersion();
+        });
+        controllerRequests.forEach(this::sendToController);
+    }
+
+    @Override
+    public Map<ShardId, CopyStore> getRecoveredCopies() {
+        Map<ShardId, CopyStore> stores = new TreeMap<>();
+        storage.getRecoveredCopies().forEach((shardId, copy) -> stores.put(shardId, wrapCopy(shardId, copy)));
+        return stores;
+    }
+
+    @Override
+    public CopyStore createCopy(ShardId shardId, CopyState state) throws IOException {
+        cluster.getChecker().recordFilesDeleted(shardId, node.getName());
+        return wrapCopy(shardId, storage.createCopy(shardId, state));
+    }
+
+    @Override
+    public void deleteCopy(ShardId shardId) throws IOException {
+        cluster.getChecker().recordFilesDeleted(shardId, node.getName());
+        storage.deleteCopy(shardId);
+    }
+
+    @Override
+    public <T> void execute(Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        scheduleStep(() -> {
+            try {
+                T result = task.call();
+                scheduleStep(() -> onSuccess.accept(result));
+            } catch (Exception failure) {
+                InvariantViolation.checkRule(
+                        process.areFailuresExpected() || isDamagedFileCopy(failure),
+                        "a file operation failed without an injected fault",
+                        node.getName(),
+                        failure);
+                scheduleStep(() -> onFailure.accept(failure));
+            }
+        });
+    }
+
+    @Override
+    public void sendMessage(String nodeName, ShardMessage message) {
+        SimulatedNode receiver = cluster.getNode(nodeName);
+        cluster.getNetwork()
+                .sendShardMessage(
+                        new SimulatedNetwork.Envelope(node.getName(), nodeName, message),
+                        decoded -> receiver.runOnHost(host -> host.onMessage(node.getName(), decoded)));
+    }
+
+    @Override
+    public void submitInSyncRequest(InSyncRequest request) {
+        submitRequest(new ControllerRequest(
+                request.shardId(), request.inSyncVersion(), new Command.ChangeInSyncSet(request)));
+    }
+
+    @Override
+    public void submitCopyReport(CopyReport report) {
+        submitRequest(new ControllerRequest(report.shardId(), report.inSyncVersion(), new Command.ReportCopy(report)));
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return scheduler.getNowMillis();
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return node.getWallClockMillis();
+    }
+
+    @Override
+    public void onCopyOpened(ShardId shardId, CopyStore store, long globalCheckpoint) {
+        CheckedStore checkedStore = (CheckedStore) store;
+        openStores.put(shardId, checkedStore);
+        checkedStore.checkLoadedContent();
+    }
+
+    @Override
+    public void onCopyClosed(ShardId shardId, CloseReason reason) {
+        openStores.remove(shardId);
+        if (reason == CloseReason.REPLACED) {
+            cluster.getChecker().checkFileCopy(shardId, node.getName());
+        }
+    }
+
+    private CopyStore wrapCopy(ShardId shardId, StoredCopy copy) {
+        storedCopies.put(shardId, copy);
+        return new CheckedStore(
+                copy,
+                cluster.getModel(shardId),
+                cluster.getCoverage(),
+                cluster.getSpec().limits().window());
+    }
+
+    /** Received chunks are not fsynced, so a file copy that resumes on a disk that lost writes may fail its checksums. */
+    private boolean isDamagedFileCopy(Exception failure) {
+        return node.hasLostWrites() && String.valueOf(failure.getMessage()).startsWith("discarded the files received");
+    }
+
+    private void scheduleStep(NodeProcess.Step step) {
+        scheduler.scheduleEvent(scheduler.drawMillis(4L * node.getSyncMillis()), () -> process.runStep(step));
+    }
+
+    private void submitRequest(ControllerRequest request) {
+        controllerRequests.add(request);
+        sendToController(request);
+    }
+
+    private void sendToController(ControllerRequest request) {
+        cluster.getNetwork()
+                .sendMessage(
+                        node.getName(),
+                        SimulatedController.ADDRESS,
+                        () -> cluster.getController().commitCommand(request.command()));
+    }
+}

@@ -1,0 +1,144 @@
+package io.seqstore.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.state.Command;
+import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.check.InvariantViolation;
+import io.seqstore.simulator.check.ShardModel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Data nodes, a controller and clients on one thread. Equal seeds and equal calls give equal runs. */
+public final class SimulatedCluster {
+    private static final String INDEX_NAME = "logs";
+    private static final long CONVERGENCE_TIMEOUT_MILLIS = 40_000;
+
+    private final ClusterSpec spec;
+    private final Scheduler scheduler;
+    private final SimulatedNetwork network;
+    private final SimulatedController controller;
+    private final SimulatedClient client;
+    private final ClusterChecker checker = new ClusterChecker(this);
+    private final Coverage coverage = new Coverage();
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final Map<String, SimulatedNode> nodesByName = new HashMap<>();
+    private final Map<ShardId, ShardModel> models = new HashMap<>();
+    private List<ShardId> shardIds = List.of();
+
+    private SimulatedCluster(ClusterSpec spec, Scheduler scheduler) {
+        this.spec = spec;
+        this.scheduler = scheduler;
+        network = new SimulatedNetwork(scheduler);
+        controller = new SimulatedController(this, scheduler);
+        client = new SimulatedClient(this, scheduler);
+        controller.addShardListener(checker::onShardChanged);
+    }
+
+    /** Starts the nodes and creates the index, whose shards have no primary yet. */
+    public static SimulatedCluster start(ClusterSpec spec, Scheduler scheduler) {
+        SimulatedCluster cluster = new SimulatedCluster(spec, scheduler);
+        SimulatedController controller = cluster.controller;
+        controller.commitCommand(new Command.InitializeCluster("simulated"));
+        for (int number = 1; number <= spec.nodeCount(); number++) {
+            SimulatedNode node = new SimulatedNode(cluster, scheduler, "node-" + number);
+            cluster.nodes.add(node);
+            cluster.nodesByName.put(node.getName(), node);
+            node.startProcess();
+        }
+        cluster.runUntil(
+                "all nodes are registered",
+                () -> controller.getMetadata().getNodes().size() == spec.nodeCount());
+        controller.commitCommand(new Command.Transaction(
+                1, List.of(new MetadataChange.CreateIndex(INDEX_NAME, spec.toIndexSettings(), "{}"))));
+        cluster.shardIds = controller.getMetadata().getIndex(INDEX_NAME).getShardIds();
+        return cluster;
+    }
+
+    /** Runs until {@code condition} holds. Not reaching it is a violation of liveness. */
+    public void runUntil(String description, BooleanSupplier condition) {
+        if (!scheduler.runUntil(condition, CONVERGENCE_TIMEOUT_MILLIS)) {
+            StringJoiner state = new StringJoiner("\n  ", "P6: timeout before " + description + "\n  ", "");
+            for (ShardId shardId : shardIds) {
+                state.add(String.valueOf(controller.getMetadata().findShard(shardId)));
+                nodes.forEach(node -> state.add(node.getName() + ": " + findStatus(node.getName(), shardId)));
+            }
+            throw new InvariantViolation(state.toString());
+        }
+    }
+
+    /** Runs until all copies are in sync and stable, then compares them. */
+    public void runUntilConverged() {
+        runUntil("all copies converge", () -> {
+            for (ShardId shardId : shardIds) {
+                if (!checker.hasConverged(getShard(shardId))) {
+                    return false;
+                }
+            }
+            return true;
+        });
+        shardIds.forEach(shardId -> checker.checkCopiesAgree(getShard(shardId)));
+    }
+
+    public @Nullable CopyStatus findStatus(String nodeName, ShardId shardId) {
+        NodeProcess process = getNode(nodeName).findProcess();
+        return process == null ? null : process.findStatus(shardId);
+    }
+
+    public SimulatedNode getNode(String name) {
+        return requireNonNull(nodesByName.get(name), name);
+    }
+
+    public ShardMetadata getShard(ShardId shardId) {
+        return controller.getMetadata().getShard(shardId);
+    }
+
+    public ShardModel getModel(ShardId shardId) {
+        return models.computeIfAbsent(shardId, _ -> new ShardModel(coverage));
+    }
+
+    public ClusterSpec getSpec() {
+        return spec;
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public SimulatedController getController() {
+        return controller;
+    }
+
+    public SimulatedClient getClient() {
+        return client;
+    }
+
+    public ClusterChecker getChecker() {
+        return checker;
+    }
+
+    public Coverage getCoverage() {
+        return coverage;
+    }
+
+    public List<SimulatedNode> getNodes() {
+        return nodes;
+    }
+
+    public List<ShardId> getShardIds() {
+        return shardIds;
+    }
+}

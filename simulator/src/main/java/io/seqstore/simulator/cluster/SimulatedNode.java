@@ -1,0 +1,222 @@
+package io.seqstore.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.controller.state.Command;
+import io.seqstore.replication.ShardHost;
+import io.seqstore.simulator.check.Coverage;
+import io.seqstore.storage.NodeStorage;
+import io.seqstore.storage.StorageConfig;
+import io.seqstore.storage.io.MemoryDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk that outlives the node's processes, and the faults that can strike both. */
+public final class SimulatedNode {
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final String name;
+    private MemoryDisk disk = new MemoryDisk();
+    private @Nullable MemoryDisk diskImage;
+    private int diskGeneration;
+    private @Nullable NodeProcess process;
+    private long lastDurablePosition;
+    private boolean lostWrites;
+    private int syncMillis = 1;
+    private long clockOffsetMillis;
+
+    /** Unwinds a process from inside a file operation. */
+    static final class ProcessCrash extends Error {
+        private static final long serialVersionUID = 1L;
+
+        ProcessCrash() {
+            super("simulated crash", null, false, false);
+        }
+    }
+
+    SimulatedNode(SimulatedCluster cluster, Scheduler scheduler, String name) {
+        this.cluster = cluster;
+        this.scheduler = scheduler;
+        this.name = name;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public @Nullable NodeProcess findProcess() {
+        return process;
+    }
+
+    public NodeProcess getProcess() {
+        return requireNonNull(process, () -> name + " is not running");
+    }
+
+    /** Starts a process unless one is running. */
+    public void startProcess() {
+        if (process != null) {
+            return;
+        }
+        scheduler.traceEvent(name, "starts");
+        try {
+            NodeStorage storage = NodeStorage.open(disk, Path.of("/data"), StorageConfig.ofTiny());
+            process = new NodeProcess(cluster, this, storage, name + "-disk-" + diskGeneration);
+        } catch (ProcessCrash _) {
+            cutPower();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    /** Ends the process as kill -9 does: unsynced writes stay in the page cache, and peers see their connections close. */
+    public void killProcess() {
+        if (endProcess("is killed")) {
+            for (SimulatedNode peer : cluster.getNodes()) {
+                cluster.getNetwork()
+                        .sendAtMostOnce(name, peer.name, () -> peer.runOnHost(host -> host.onPeerDisconnected(name)));
+            }
+            cluster.getNetwork()
+                    .sendAtMostOnce(
+                            name,
+                            SimulatedController.ADDRESS,
+                            () -> cluster.getController().setNodeState(name, NodeState.ABSENT));
+        }
+    }
+
+    /** Ends the process silently. Each unsynced write survives whole, in part or not at all. */
+    public void cutPower() {
+        endProcess("loses power");
+        cluster.getCoverage().countState(Coverage.State.POWER_LOSS);
+        lostWrites = true;
+        disk = disk.copyAfterPowerLoss(scheduler.getRandom());
+    }
+
+    /** Hands off and leaves the in-sync sets, as on SIGTERM, then exits. */
+    public void stopGracefully() {
+        NodeProcess stopping = process;
+        Runnable exit = () -> {
+            if (stopping != null && stopping.equals(process)) {
+                killProcess();
+            }
+        };
+        runOnHost(host -> {
+            scheduler.scheduleEvent(0, () -> cluster.getController().setNodeState(name, NodeState.STOPPING));
+            host.beginShutdown(() -> scheduler.scheduleEvent(1, exit));
+            scheduler.scheduleEvent(3_000, exit);
+        });
+    }
+
+    public void eraseDisk() {
+        endProcess("loses its disk");
+        cluster.getCoverage().countState(Coverage.State.EMPTY_DISK);
+        diskGeneration++;
+        replaceDisk(new MemoryDisk());
+    }
+
+    public void saveDiskImage() {
+        diskImage = disk.copyAfterPowerLoss(scheduler.getRandom());
+    }
+
+    /**
+     * Ends the process and restores the saved image, if any.
+     *
+     * @param detectable whether the controller has persisted the node's last log position
+     */
+    public void restoreDiskImage(boolean detectable) {
+        MemoryDisk image = diskImage;
+        if (image == null) {
+            return;
+        }
+        endProcess("returns to an old disk image");
+        cluster.getCoverage().countState(Coverage.State.OLD_DISK);
+        if (detectable) {
+            long incarnation =
+                    cluster.getController().getMetadata().getNode(name).incarnation();
+            cluster.getController()
+                    .commitCommand(new Command.RecordLogPosition(name, incarnation, lastDurablePosition));
+        }
+        replaceDisk(image);
+    }
+
+    /** Cuts the power after {@code operationCount} more file operations, which may be those of the next recovery. */
+    public void crashAfterFileOperations(int operationCount) {
+        AtomicInteger remainingCount = new AtomicInteger(operationCount);
+        disk.setFaultHook((_, _) -> {
+            if (remainingCount.getAndDecrement() <= 0) {
+                cluster.getCoverage().countState(Coverage.State.CRASH_INSIDE_FILE_OPERATION);
+                throw new ProcessCrash();
+            }
+        });
+    }
+
+    /** Fails one file operation of the running process, after {@code operationCount} others. */
+    public void failFileOperation(int operationCount) {
+        NodeProcess victim = getProcess();
+        AtomicInteger remainingCount = new AtomicInteger(operationCount);
+        disk.setFaultHook((operation, path) -> {
+            if (victim.equals(process) && remainingCount.getAndDecrement() == 0) {
+                scheduler.traceEvent(name, "fails to", operation, path);
+                cluster.getCoverage().countState(Coverage.State.DISK_ERROR);
+                victim.expectFailures();
+                throw new IOException("injected failure of " + operation + " on " + path);
+            }
+        });
+    }
+
+    /** Removes all disk faults. */
+    public void repairDisk() {
+        disk.setFaultHook((_, _) -> {});
+        syncMillis = 1;
+    }
+
+    public void setSyncMillis(int millis) {
+        syncMillis = millis;
+    }
+
+    public void setClockOffsetMillis(long millis) {
+        clockOffsetMillis = millis;
+    }
+
+    boolean hasLostWrites() {
+        return lostWrites;
+    }
+
+    int getSyncMillis() {
+        return syncMillis;
+    }
+
+    long getWallClockMillis() {
+        return scheduler.getWallClockMillis() + clockOffsetMillis;
+    }
+
+    /** Runs {@code action} as one step of the node's event loop, if it has one. */
+    void runOnHost(Consumer<ShardHost> action) {
+        if (process != null) {
+            process.runOnHost(action);
+        }
+    }
+
+    private void replaceDisk(MemoryDisk newDisk) {
+        scheduler.traceEvent(name, "has another disk");
+        disk = newDisk;
+        lostWrites = true;
+        diskImage = null;
+        lastDurablePosition = 0;
+        cluster.getChecker().recordDiskLoss(name);
+    }
+
+    private boolean endProcess(String description) {
+        if (process == null) {
+            return false;
+        }
+        scheduler.traceEvent(name, description);
+        lastDurablePosition = process.getDurablePosition();
+        process = null;
+        return true;
+    }
+}

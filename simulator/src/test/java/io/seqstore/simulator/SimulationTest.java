@@ -1,0 +1,39 @@
+package io.seqstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.check.InvariantViolation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final int SEED_COUNT = 1_000;
+
+    @Test
+    void fixedSeedsKeepEveryInvariantAndReachEveryHardState() {
+        Coverage coverage = new Coverage();
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            try {
+                coverage.addRuns(Simulation.runSeed(seed, null));
+            } catch (RuntimeException | InvariantViolation failure) {
+                throw new AssertionError("replay with: scripts/simulate " + seed, failure);
+            }
+        }
+        assertThat(Coverage.State.values()).allMatch(state -> coverage.getEventCount(state) > 0);
+    }
+
+    @Test
+    void seedReplaysExactly() {
+        for (long seed = 0; seed < 20; seed++) {
+            assertThat(recordTrace(seed)).isEqualTo(recordTrace(seed)).isNotEqualTo(recordTrace(seed + 1));
+        }
+    }
+
+    private static List<String> recordTrace(long seed) {
+        List<String> trace = new ArrayList<>();
+        Simulation.runSeed(seed, trace::add);
+        return trace;
+    }
+}

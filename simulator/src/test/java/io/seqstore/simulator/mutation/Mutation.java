@@ -1,0 +1,74 @@
+package io.seqstore.simulator.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** A deliberate protocol bug: a replacement of one piece of source code in the {@code replication} module. */
+enum Mutation {
+    ACKNOWLEDGE_BEFORE_FSYNC(
+            "log/CopyLog",
+            "pendingSyncs.add(new PendingSync(appendedPosition, term, fromSeqNo, toSeqNo, -1));",
+            "durableSlots.addRange(fromSeqNo, toSeqNo);"),
+    ACKNOWLEDGE_WITHOUT_REPLICAS("primary/ReplicationGroup", "peer.isRequired() && !slots.isEmpty()", "false"),
+    NO_FENCING("OpenCopy", "isInstalling() || message.term() < log.getTerm()", "isInstalling()"),
+    NO_ROLLBACK("log/CopyLog", "heldSlots.findOverlap(firstSeqNo, toSeqNo).countMembers()", "0"),
+    NO_VOIDS_AT_PROMOTION("primary/PrimaryRole", "(log.getTerm() == 1 ? 0 : copy.getLimits().window())", "0"),
+    NO_WINDOW_LIMIT("primary/WritePipeline", "log.getGlobalCheckpoint() + copy.getLimits().window()", "Long.MAX_VALUE"),
+    TRUNCATE_TO_CHECKPOINT_AT_PROMOTION(
+            "primary/PrimaryRole", "RangeSet heldSlots = log.getHeldSlots();", "RangeSet heldSlots = new RangeSet();"),
+    KEEP_LOCAL_CHECKPOINT_IN_NEW_TERM(
+            "log/CopyLog", "historyId = newHistoryId; resetLocalCheckpoint();", "historyId = newHistoryId;"),
+    COUNT_FSYNC_OF_OLD_TERM("log/CopyLog", "sync.term() == term", "true"),
+    NO_TERM_CONFIRMATION("primary/TermConfirmation", "return round <= completedRound;", "return true;"),
+    READ_FROM_COPY_OUT_OF_SYNC(
+            "primary/PrimaryRole", "reader != null && reader.isInSync() && group.isReconciled(reader)", "true"),
+    READ_ABOVE_GLOBAL_CHECKPOINT("copy/ReadQueue", "read, version.seqNo(),", "read, -1,"),
+    KEEP_READS_IN_NEW_TERM("OpenCopy", "context.getReads().restartReads();", ""),
+    CONFLICT_WITH_UNSTABLE_VERSION("primary/WritePipeline", "&& write.lastSeqNo() <= log.getGlobalCheckpoint()", ""),
+    REMOVE_BEFORE_COMMIT(
+            "primary/InSyncManager",
+            "members.remove(peer.identity);",
+            "members.remove(peer.identity); peer.endSession(copy.getNowMillis());"),
+    ADMITTED_COPY_NOT_REQUIRED(
+            "primary/Peer",
+            "return membership != Membership.OUT_OF_SYNC;",
+            "return isInSync() || membership == Membership.ADMITTING;"),
+    EXECUTE_RETRY_AGAIN("primary/VersionResolver", "log.findRequest(request.getRequestId())", "-1"),
+    RETRY_OVER_DEPENDENT_WRITE(
+            "primary/VersionResolver", "retryGuard.mayDependOnRolledBackAttempt(attempt, current)", "false"),
+    EXECUTE_OVERTAKEN_ATTEMPT(
+            "primary/RetryGuard", "attempt.number() < latestAttemptNumbers.getOrDefault(requestId, 0)", "false"),
+    NO_GAP_REPAIR("primary/PeerSession", "lostSlots.forEachRange(stream::resendRange);", ""),
+    NO_RETENTION_FOR_ABSENT_COPY("primary/ReplicationGroup", "|| isWithinRetention(peer)", ""),
+    REPLAY_COMPACTED_HISTORY("primary/PeerSession", "report.globalCheckpoint() < unreplayableSeqNo", "false"),
+    NO_PREDECESSOR_REPAIR("log/PredecessorRepair", "return changed ?", "return false ?");
+
+    private final String className;
+    private final String original;
+    private final String replacement;
+
+    Mutation(String className, String original, String replacement) {
+        this.className = className;
+        this.original = original;
+        this.replacement = replacement;
+    }
+
+    /** Writes the mutated source file. The original text must occur exactly once, with any white space. */
+    Path writeMutatedSource(Path outputDirectory) throws IOException {
+        Path sourceFile = Path.of("../replication/src/main/java/io/seqstore/replication", className + ".java");
+        String regex = original.replace(" ", "")
+                .chars()
+                .mapToObj(character -> Pattern.quote(Character.toString(character)))
+                .collect(Collectors.joining("\\s*"));
+        String[] parts = Files.readString(sourceFile).split(regex, -1);
+        assertThat(parts.length - 1)
+                .as("occurrences of '%s' in %s", original, sourceFile)
+                .isOne();
+        return Files.writeString(outputDirectory.resolve(sourceFile.getFileName()), String.join(replacement, parts));
+    }
+}

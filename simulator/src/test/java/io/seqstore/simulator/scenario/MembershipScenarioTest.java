@@ -1,0 +1,131 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteResults;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.controller.state.Command;
+import io.seqstore.replication.port.RecoveryStatus;
+import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.cluster.Reply;
+import io.seqstore.simulator.cluster.SimulatedController;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipScenarioTest extends Scenario {
+    @Test
+    void closedConnectionRemovesAReplicaAtOnce() {
+        cutOffFromController(replicaA);
+        replicaA.killProcess();
+        assertThat(measureMillis(() -> indexDocument("a"))).isLessThan(50);
+        assertThat(isInSyncSet(replicaA)).isFalse();
+    }
+
+    @Test
+    void removedCopyRefusesReadsAlthoughItsMetadataIsStale() {
+        network.blockLink(SimulatedController.ADDRESS, replicaA.getName());
+        network.holdMessages(matchSlot(replicaA, 0));
+        assertThat(measureMillis(() -> indexDocument("a"))).isBetween(1_500L, 2_500L);
+        scheduler.runFor(500);
+        assertThat(getStatus(replicaA).inSync()).isTrue();
+        assertThat(awaitFailure(sendGet(replicaA, "a")).getReason()).contains("not in sync");
+    }
+
+    @Test
+    void copyStaysRequiredUntilItsRemovalIsCommitted() {
+        controller.setQuorum(false);
+        assertThat(readSeqNo(replicaB, "a")).isEqualTo(-1);
+        indexDocument("a");
+        replicaA.killProcess();
+        Reply<WriteResults> reply = startWrite(WriteAction.INDEX, "a");
+        scheduler.runFor(2_500);
+        assertThat(reply.isDone()).isFalse();
+
+        controller.setQuorum(true);
+        assertThat(awaitResult(reply).getVersion(0)).isEqualTo(2);
+    }
+
+    @Test
+    void copyStaysRequiredWhileItsAdmissionMayCommit() {
+        stopAndAwaitRemoval(replicaA);
+        network.blockLink(primary.getName(), SimulatedController.ADDRESS);
+        replicaA.startProcess();
+        scheduler.runFor(300);
+        network.holdMessages(matchSlot(replicaA, 0));
+        Reply<WriteResults> reply = startWrite(WriteAction.INDEX, "a");
+        controller.commitCommand(
+                new Command.Transaction(2, List.of(new MetadataChange.PutEntry("unrelated", "entry", "{}", 0))));
+        scheduler.runFor(300);
+        assertThat(isInSyncSet(replicaA)).isFalse();
+        assertThat(reply.isDone()).isFalse();
+
+        network.unblockAllLinks();
+        network.stopHolding();
+        assertSeqNoOnAllCopies("a", 0);
+    }
+
+    @Test
+    void slowReplicaIsRemovedAndRejoinsByReplay() {
+        replicaA.setSyncMillis(600);
+        for (int number = 0; number < 15; number++) {
+            indexDocument("a");
+        }
+        assertThat(isInSyncSet(replicaA)).isFalse();
+
+        replicaA.setSyncMillis(1);
+        assertSeqNoOnAllCopies("a", 14);
+        assertThat(getStatus(replicaA).recovery().mode()).isEqualTo(RecoveryStatus.Mode.OPERATIONS);
+    }
+
+    @Test
+    void loadNeverTakesTheShardBelowItsMinimum() {
+        long inSyncVersion = getShard().inSyncVersion();
+        replicaA.setSyncMillis(2_500);
+        replicaB.setSyncMillis(2_600);
+        indexDocument("a");
+        assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
+    }
+
+    @Test
+    void pauseOfThePrimaryIsNoEvidenceAgainstItsReplicas() {
+        controller.setQuorum(false);
+        network.holdMessages(matchSlot(replicaA, 0));
+        Reply<WriteResults> reply = startWrite(WriteAction.INDEX, "a");
+        scheduler.runFor(100);
+        primary.getProcess().setPaused(true);
+        network.stopHolding();
+        scheduler.runFor(2_500);
+        primary.getProcess().setPaused(false);
+        controller.setQuorum(true);
+        awaitResult(reply);
+        assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();
+    }
+
+    @Test
+    void primaryWithAStalledDiskIsReplaced() {
+        primary.setSyncMillis(60_000);
+        assertThat(measureMillis(() -> indexDocument("a"))).isLessThan(2_500);
+        assertThat(isInSyncSet(primary)).isFalse();
+    }
+
+    @Test
+    void primaryCutOffFromItsReplicasIsReplaced() {
+        network.blockLink(primary.getName(), replicaA.getName());
+        network.blockLink(primary.getName(), replicaB.getName());
+        assertThat(measureMillis(() -> indexDocument("a"))).isLessThan(2_500);
+        assertThat(cluster.getNodes().stream().filter(this::isInSyncSet)).containsExactly(replicaA, replicaB);
+    }
+
+    @Test
+    void refusesWritesButServesReadsBelowTheMinimum() {
+        indexDocument("a");
+        stopAndAwaitRemoval(replicaA);
+        stopAndAwaitRemoval(replicaB);
+        scheduler.runFor(10);
+
+        assertThat(awaitFailure(startWrite(WriteAction.INDEX, "a")).getReason())
+                .contains("not applied", "index.min_in_sync_copies=2");
+        assertThat(readSeqNo(primary, "a")).isZero();
+    }
+}

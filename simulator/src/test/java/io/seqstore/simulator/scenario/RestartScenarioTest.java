@@ -1,0 +1,102 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.controller.state.Command;
+import io.seqstore.replication.port.RecoveryStatus;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+class RestartScenarioTest extends Scenario {
+    @Test
+    void wholeClusterRestartsAfterPowerLoss() {
+        network.holdMessages(matchSlot(replicaA, 0));
+        startWrite(WriteAction.INDEX, "unacknowledged");
+        indexDocument("a");
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+        assertSeqNoOnAllCopies("a", 1);
+        assertThat(getShard().primaryTerm()).isGreaterThan(1);
+    }
+
+    @Test
+    void oneSurvivingDiskRestoresTheShard() {
+        indexDocument("a");
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
+        primary.eraseDisk();
+        replicaA.eraseDisk();
+        primary.startProcess();
+        replicaA.startProcess();
+        scheduler.runFor(20_000);
+        assertThat(awaitFailure(sendGet(primary, "a")).getStatus()).isEqualTo(503);
+
+        replicaB.startProcess();
+        assertSeqNoOnAllCopies("a", 0);
+    }
+
+    @Test
+    void oldDiskImageIsNeitherPromotedNorRead() {
+        restartAloneFromOldImage(true);
+        assertThat(getStatus(replicaA).primary()).isFalse();
+        assertThat(awaitFailure(sendGet(replicaA, "a")).getStatus()).isEqualTo(503);
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", 1);
+    }
+
+    @Test
+    void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
+        cluster.getModel(shardId).abandonHistory();
+        restartAloneFromOldImage(false);
+        replicaB.startProcess();
+        replicaB.getProcess().expectFailures();
+        scheduler.runFor(20_000);
+
+        assertThat(getStatus(replicaB).failure()).contains("history conflict");
+        assertThat(getStatus(replicaB).globalCheckpoint()).isEqualTo(1);
+        assertThat(isInSyncSet(replicaB)).isFalse();
+    }
+
+    @Test
+    void corruptPrimaryIsReplacedAndRebuilt() {
+        indexDocument("a");
+        primary.getProcess().reportCorruption(shardId);
+        long seqNo = indexDocument("b").getSeqNo(0);
+
+        assertSeqNoOnAllCopies("b", seqNo);
+        assertThat(getStatus(primary).recovery().receivedOperationCount()).isEqualTo(2);
+    }
+
+    @Test
+    void forcedPromotionStartsANewHistory() {
+        indexDocument("kept");
+        stopAndAwaitRemoval(replicaA);
+        indexDocument("lost");
+        primary.cutPower();
+        replicaB.cutPower();
+        replicaA.startProcess();
+        scheduler.runFor(20_000);
+        assertThat(getStatus(replicaA).primary()).isFalse();
+
+        cluster.getModel(shardId).abandonHistory();
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("kept", 0);
+        assertSeqNoOnAllCopies("lost", -1);
+        assertThat(getStatus(primary).historyId()).isEqualTo(2);
+        assertThat(getStatus(primary).recovery().mode()).isEqualTo(RecoveryStatus.Mode.FILES);
+    }
+
+    private void restartAloneFromOldImage(boolean detectable) {
+        indexDocument("a");
+        replicaA.saveDiskImage();
+        indexDocument("a");
+        scheduler.runFor(1_000);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        replicaA.restoreDiskImage(detectable);
+        replicaA.startProcess();
+        scheduler.runFor(20_000);
+    }
+}

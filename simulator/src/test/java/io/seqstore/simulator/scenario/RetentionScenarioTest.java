@@ -1,0 +1,111 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.port.RecoveryStatus;
+import io.seqstore.replication.port.ReplicationLimits;
+import io.seqstore.simulator.cluster.ClusterSpec;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RetentionScenarioTest extends Scenario {
+    private static final long RETENTION_MILLIS = 30_000;
+    private static final int MISSED_COUNT = 50;
+
+    @Override
+    ClusterSpec getSpec() {
+        return ClusterSpec.DEFAULT
+                .withRetentionMillis(RETENTION_MILLIS)
+                .withLimits(new ReplicationLimits(ReplicationLimits.WINDOW, 1 << 20, 1_000, 200, 5_000));
+    }
+
+    @Test
+    void returnWithinTheWindowReplaysOnlyTheMissedOperations() {
+        overwriteWithoutReplicaA();
+        // The floor has to survive a restart of every copy that knows it.
+        List.of(primary, replicaB).forEach(SimulatedNode::cutPower);
+        List.of(primary, replicaB).forEach(SimulatedNode::startProcess);
+        compactAfter(RETENTION_MILLIS / 2);
+        replicaA.startProcess();
+
+        assertSeqNoOnAllCopies("a", MISSED_COUNT);
+        RecoveryStatus recovery = getStatus(replicaA).recovery();
+        assertThat(recovery.stage()).isEqualTo(RecoveryStatus.Stage.DONE);
+        assertThat(recovery.receivedOperationCount()).isEqualTo(MISSED_COUNT);
+        assertThat(recovery.receivedFileBytes()).isZero();
+    }
+
+    @Test
+    void appendOnlyHistoryReplaysAfterTheWindow() {
+        stopAndAwaitRemoval(replicaA);
+        awaitResult(sendWrite(Collections.nCopies(MISSED_COUNT, WriteItem.GENERATED)));
+        compactAfter(2 * RETENTION_MILLIS);
+        replicaA.startProcess();
+
+        cluster.runUntilConverged();
+        assertThat(getStatus(replicaA).recovery().receivedOperationCount()).isEqualTo(MISSED_COUNT);
+    }
+
+    @Test
+    void returnAfterHistoryIsGoneTakesAFileCopyThatSurvivesACrash() {
+        overwriteWithoutReplicaA();
+        compactAfter(2 * RETENTION_MILLIS);
+        assertThat(getStatus(replicaB).retentionFloor()).isEqualTo(MISSED_COUNT);
+        replicaA.startProcess();
+        cluster.runUntil(
+                "the file copy is under way",
+                () -> getStatus(replicaA) != null
+                        && getStatus(replicaA).recovery() != null
+                        && getStatus(replicaA).recovery().receivedFileBytes() > 0);
+        replicaA.cutPower();
+        long seqNo = indexDocument("b").getSeqNo(0);
+        replicaA.startProcess();
+
+        assertSeqNoOnAllCopies("a", MISSED_COUNT);
+        assertSeqNoOnAllCopies("b", seqNo);
+        RecoveryStatus recovery = getStatus(replicaA).recovery();
+        assertThat(recovery.mode()).isEqualTo(RecoveryStatus.Mode.FILES);
+        assertThat(recovery.reason()).contains("globalCheckpoint=0 is below compacted history");
+    }
+
+    @Test
+    void replayAfterAFileCopyUsesANewSession() {
+        overwriteWithoutReplicaA();
+        compactAfter(2 * RETENTION_MILLIS);
+        Map<Class<?>, Long> sessionIdsByPayload = new HashMap<>();
+        network.holdMessages(envelope -> {
+            if (envelope.receiver().equals(replicaA.getName())) {
+                sessionIdsByPayload.put(
+                        envelope.message().payload().getClass(),
+                        envelope.message().sessionId());
+            }
+            return false;
+        });
+        replicaA.startProcess();
+        cluster.runUntilConverged();
+        indexDocument("a");
+
+        assertThat(sessionIdsByPayload.get(ToReplica.Replicate.class))
+                .isGreaterThan(sessionIdsByPayload.get(ToReplica.SnapshotOffer.class));
+    }
+
+    private void overwriteWithoutReplicaA() {
+        indexDocument("a");
+        scheduler.runFor(1_000);
+        stopAndAwaitRemoval(replicaA);
+        for (int number = 0; number < MISSED_COUNT; number++) {
+            indexDocument("a");
+        }
+    }
+
+    private void compactAfter(long delayMillis) {
+        scheduler.runFor(delayMillis);
+        List.of(primary, replicaB).forEach(node -> node.getProcess().compactCopy(shardId));
+    }
+}

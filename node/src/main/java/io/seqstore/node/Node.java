@@ -87,7 +87,7 @@ public final class Node implements AutoCloseable {
         Peers peers = new Peers(getName(), transport, controller::getMetadata);
         shards = new ShardRuntime(settings, peers, controller);
         resources.push(shards);
-        indexingService = new IndexingService(settings, controller::getMetadata);
+        indexingService = new IndexingService(settings, peers);
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);

@@ -32,6 +32,9 @@ final class CopyIndexer {
     private static final long FAILURE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_BACKOFF_EXPONENT = 7;
 
+    /** Small enough to become one segment. Each idle thread takes one more batch. */
+    private static final double MAX_BATCHES_PER_TASK = 1.4;
+
     /** One task of each kind runs at a time. */
     private enum TaskKind {
         OPEN,
@@ -45,6 +48,7 @@ final class CopyIndexer {
     private final History history;
     private final IndexingSettings settings;
     private final IndexingPool pool;
+    private final CopySharing sharing;
     private final IndexWaiters viewWaiters = new IndexWaiters();
     private final IndexWaiters commitWaiters = new IndexWaiters();
     private final IndexWaiters mergeWaiters = new IndexWaiters();
@@ -64,7 +68,9 @@ final class CopyIndexer {
     private boolean corrupt;
     private boolean closed;
 
-    CopyIndexer(Path directory, HistorySource source, IndexingSettings settings, IndexingPool pool) {
+    CopyIndexer(
+            Path directory, HistorySource source, IndexingSettings settings, IndexingPool pool, CopySharing sharing) {
+        this.sharing = sharing;
         this.directory = directory;
         this.source = source;
         this.settings = settings;
@@ -100,12 +106,24 @@ final class CopyIndexer {
                 opened == null ? 0 : opened.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
     }
 
-    /** Returns the unindexed operations beyond those that wait on purpose. */
-    synchronized long getOverdueOperationCount(boolean inSync) {
-        exemptBacklog = inSync ? Math.min(exemptBacklog, getBacklog()) : getBacklog();
-        return opened == null
-                ? 0
-                : Math.max(0, getBacklog() - exemptBacklog - 2L * opened.index().getBatchOperationCount());
+    /** Runs the timed decisions, and returns the number of unindexed operations beyond those that wait on purpose. */
+    synchronized long handleTick() {
+        sharing.updateRole(history.getStableCheckpoint());
+        scheduleWork();
+        exemptBacklog = sharing.isInSync() ? Math.min(exemptBacklog, getBacklog()) : getBacklog();
+        if (opened == null) {
+            return 0;
+        }
+        long indexedSeqNo = opened.index().getIndexedSeqNo();
+        // Operations that the primary has not offered yet count in its own backlog.
+        long ownBacklog =
+                sharing.isWaitingForOffer(indexedSeqNo) ? sharing.getOfferedSeqNo() - indexedSeqNo : getBacklog();
+        return Math.max(0, ownBacklog - exemptBacklog - 2L * opened.index().getBatchOperationCount());
+    }
+
+    void handleOffer(RangeOffer offer) {
+        sharing.addOffer(offer);
+        scheduleWork();
     }
 
     /** Submits the tasks that are due. */
@@ -160,23 +178,40 @@ final class CopyIndexer {
             lastCleanNanos = System.nanoTime();
         }
         boolean late = System.nanoTime() - lastCleanNanos > settings.maxDelay().toNanos();
-        if (index.getCorruption() != null || (backlog >= 0 && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
-            submitTask(TaskKind.INDEX, pool.getExecutor(Priority.REFRESH), () -> indexBacklog(current));
-        } else if (backlog >= index.getBatchOperationCount()
-                || (backlog > 0
-                        && commitWaiters.hasWaiterUpTo(stableSeqNo)
-                        && !commitWaiters.hasWaiterUpTo(indexedSeqNo))
-                || (backlog > 0 && late && indexedSeqNo == index.getCommittedSeqNo())) {
-            submitTask(TaskKind.INDEX, pool.getExecutor(Priority.BACKGROUND), () -> indexBacklog(current));
-        }
+        scheduleIndexing(current, stableSeqNo, late);
         if (mergeWaiters.hasWaiterUpTo(indexedSeqNo) || index.needsMerge()) {
             submitTask(TaskKind.MERGE, pool.getExecutor(Priority.BACKGROUND), () -> mergeSegments(index));
         }
         if (commitWaiters.hasWaiterUpTo(indexedSeqNo)
                 || (late && index.hasUncommittedChanges())
                 || indexedSeqNo - index.getCommittedSeqNo() >= index.getBatchOperationCount()) {
-            submitTask(TaskKind.COMMIT, pool.getFileExecutor(), () -> commitIndex(index));
+            submitTask(TaskKind.COMMIT, pool.getFileExecutor(), () -> commitIndex(current));
         }
+    }
+
+    private void scheduleIndexing(OpenIndex current, long stableSeqNo, boolean late) {
+        ShardIndex index = current.index();
+        long indexedSeqNo = index.getIndexedSeqNo();
+        long backlog = stableSeqNo - indexedSeqNo;
+        boolean due = backlog >= index.getBatchOperationCount() || (late && indexedSeqNo == index.getCommittedSeqNo());
+        if (!due) {
+            sharing.restartWaiting();
+        }
+        RangeOffer offer = sharing.findNextOffer(Math.max(indexedSeqNo, current.minimumVisibleSeqNo()));
+        boolean gapBeforeOffer = offer != null && offer.range().firstSeqNo() > indexedSeqNo + 1;
+        long limitSeqNo = offer != null && gapBeforeOffer ? offer.range().firstSeqNo() - 1 : Long.MAX_VALUE;
+        boolean flushing = commitWaiters.hasWaiterUpTo(stableSeqNo) && !commitWaiters.hasWaiterUpTo(indexedSeqNo);
+        if (offer != null && !gapBeforeOffer && offer.range().lastSeqNo() <= stableSeqNo) {
+            submitIndexing(current, pool.getTransferExecutor(), () -> sharing.importRange(offer, index));
+        } else if (index.getCorruption() != null || (backlog >= 0 && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
+            submitIndexing(current, pool.getExecutor(Priority.REFRESH), () -> indexBacklog(index, limitSeqNo));
+        } else if (backlog > 0 && (gapBeforeOffer || flushing || (due && !sharing.isWaitingForOffer(indexedSeqNo)))) {
+            submitIndexing(current, pool.getExecutor(Priority.BACKGROUND), () -> indexBacklog(index, limitSeqNo));
+        }
+    }
+
+    private void submitIndexing(OpenIndex current, Executor executor, IORunnable extension) {
+        submitTask(TaskKind.INDEX, executor, () -> extendIndex(current, extension));
     }
 
     private void submitTask(TaskKind kind, Executor executor, IORunnable task) {
@@ -228,14 +263,23 @@ final class CopyIndexer {
         lease.advanceTo(index.index().getCommittedSeqNo());
     }
 
-    private void indexBacklog(OpenIndex current) throws IOException {
+    private void indexBacklog(ShardIndex index, long limitSeqNo) throws IOException {
+        long maxOperationCount =
+                (long) ((MAX_BATCHES_PER_TASK + pool.getIdleThreadCount()) * index.getBatchOperationCount());
+        index.indexOperations(Math.min(
+                Math.min(history.getStableCheckpoint(), limitSeqNo), index.getIndexedSeqNo() + maxOperationCount));
+    }
+
+    private void extendIndex(OpenIndex current, IORunnable extension) throws IOException {
         ShardIndex index = current.index();
         CorruptDataException corruption = index.getCorruption();
         if (corruption != null) {
             throw corruption;
         }
-        long maxOperationCount = (long) ((1.4 + pool.getIdleThreadCount()) * index.getBatchOperationCount());
-        index.indexOperations(Math.min(history.getStableCheckpoint(), index.getIndexedSeqNo() + maxOperationCount));
+        extension.run();
+        if (index.getUnsealedOperationCount() >= index.getBatchOperationCount()) {
+            sharing.sealRange(current);
+        }
         if (current.isVisible(history.getStableCheckpoint())) {
             viewWaiters.completeUpTo(index.getIndexedSeqNo(), index);
         }
@@ -251,7 +295,9 @@ final class CopyIndexer {
         }
     }
 
-    private void commitIndex(ShardIndex index) throws IOException {
+    private void commitIndex(OpenIndex current) throws IOException {
+        ShardIndex index = current.index();
+        sharing.sealRange(current);
         // A caller that arrives during the commit may wait for a merge that the commit lacks.
         CompletableFuture<ShardIndex> committed = commitWaiters.detachUpTo(index.getIndexedSeqNo());
         try {

@@ -33,6 +33,8 @@ final class IndexingPool implements AutoCloseable {
             Stream.generate(Object::new).limit(64).toList();
     private final ThreadPoolExecutor executor;
     private final ExecutorService fileExecutor;
+    private final ExecutorService transferExecutor = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("indexing-transfer").factory());
 
     IndexingPool(int threadCount) {
         Comparator<Runnable> order = Comparator.comparing(
@@ -59,6 +61,11 @@ final class IndexingPool implements AutoCloseable {
         return fileExecutor;
     }
 
+    /** Returns the executor of segment transfers, which wait for the network. Each copy runs at most one at a time. */
+    Executor getTransferExecutor() {
+        return transferExecutor;
+    }
+
     int getIdleThreadCount() {
         return executor.getMaximumPoolSize() - executor.getActiveCount();
     }
@@ -73,5 +80,6 @@ final class IndexingPool implements AutoCloseable {
     public void close() {
         executor.shutdown();
         fileExecutor.shutdown();
+        transferExecutor.shutdown();
     }
 }

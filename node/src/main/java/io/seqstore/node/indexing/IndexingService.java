@@ -2,13 +2,11 @@ package io.seqstore.node.indexing;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
 import java.nio.file.Path;
@@ -19,26 +17,25 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
 public final class IndexingService implements LocalCopyListener, DerivedIndices, AutoCloseable {
     private static final long TICK_MILLIS = 200;
 
-    private final String nodeName;
     private final IndexingSettings settings;
-    private final Supplier<ClusterMetadata> metadata;
+    private final Peers peers;
+    private final SegmentExchange exchange;
     private final IndexingPool pool;
     private final Map<ShardId, CopyIndexer> indexers = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("indexing-timer").factory());
     private volatile double backlogRatio;
 
-    public IndexingService(Settings nodeSettings, Supplier<ClusterMetadata> metadata) {
-        this.metadata = metadata;
-        nodeName = nodeSettings.get(NodeSettings.NODE_NAME);
+    public IndexingService(Settings nodeSettings, Peers peers) {
+        this.peers = peers;
         settings = IndexingSettings.from(nodeSettings);
         pool = new IndexingPool(settings.threadCount());
+        exchange = new SegmentExchange(peers, pool.getTransferExecutor(), this::handleOffer);
         timer.scheduleWithFixedDelay(this::handleTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -76,8 +73,12 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         closeIndexer(copy.shardId());
         Path directory = copy.store().getDirectory().resolve("search").resolve(Long.toHexString(copy.historyId()));
         HistorySource source = new HistorySource(
-                copy.history(), () -> metadata.get().getIndex(copy.shardId().indexId()));
-        indexers.put(copy.shardId(), new CopyIndexer(directory, source, settings, pool));
+                copy.history(),
+                () -> peers.getMetadata().getIndex(copy.shardId().indexId()));
+        CopySharing sharing =
+                new CopySharing(copy.shardId(), copy.historyId(), peers, exchange, settings.shareSegments());
+        sharing.updateRole(copy.history().getStableCheckpoint());
+        indexers.put(copy.shardId(), new CopyIndexer(directory, source, settings, pool, sharing));
     }
 
     @Override
@@ -98,6 +99,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     public void close() {
         timer.shutdownNow();
         indexers.keySet().forEach(this::closeIndexer);
+        exchange.close();
         pool.close();
     }
 
@@ -108,14 +110,19 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         }
     }
 
+    private void handleOffer(RangeOffer offer) {
+        CopyIndexer indexer = indexers.get(offer.shardId());
+        if (indexer != null) {
+            indexer.handleOffer(offer);
+        }
+    }
+
     private void handleTick() {
         long overdueCount = 0;
-        for (Map.Entry<ShardId, CopyIndexer> entry : indexers.entrySet()) {
-            entry.getValue().scheduleWork();
-            ShardMetadata shard = metadata.get().findShard(entry.getKey());
-            overdueCount +=
-                    entry.getValue().getOverdueOperationCount(shard != null && shard.findInSyncCopy(nodeName) != null);
+        for (CopyIndexer indexer : indexers.values()) {
+            overdueCount += indexer.handleTick();
         }
+        exchange.expireOffers();
         backlogRatio = (double) overdueCount / settings.backlogLimit();
     }
 

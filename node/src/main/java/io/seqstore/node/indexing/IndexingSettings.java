@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param bufferBytes the memory of one indexing thread
  */
-public record IndexingSettings(int threadCount, long bufferBytes, Duration maxDelay, long backlogLimit) {
+public record IndexingSettings(
+        int threadCount, long bufferBytes, Duration maxDelay, long backlogLimit, boolean shareSegments) {
     /** The heap that all indexing threads together may use for segments under construction. */
     public static final Setting<Long> MEMORY_LIMIT =
             Setting.ofByteSize("indexing.memory_limit", Runtime.getRuntime().maxMemory() / 5 + "b");
@@ -23,7 +24,14 @@ public record IndexingSettings(int threadCount, long bufferBytes, Duration maxDe
     public static final Setting<Integer> BACKLOG_LIMIT_PER_THREAD =
             Setting.ofInt("indexing.backlog_limit_per_thread", 500_000, 1, Integer.MAX_VALUE);
 
-    public static final List<Setting<?>> ALL = List.of(MEMORY_LIMIT, MAX_DELAY, BACKLOG_LIMIT_PER_THREAD);
+    /**
+     * Whether replicas import the primary's segments instead of indexing. It saves CPU and doubles the replication traffic,
+     * so turn it off where the network is the limit (journal/052-segment-sharing.md).
+     */
+    public static final Setting<Boolean> SHARE_SEGMENTS = Setting.ofBoolean("indexing.share_segments", true);
+
+    public static final List<Setting<?>> ALL =
+            List.of(SHARE_SEGMENTS, MEMORY_LIMIT, MAX_DELAY, BACKLOG_LIMIT_PER_THREAD);
 
     private static final long MIN_BUFFER_BYTES = 16 << 20;
     private static final long MAX_BUFFER_BYTES = 128 << 20;
@@ -35,6 +43,7 @@ public record IndexingSettings(int threadCount, long bufferBytes, Duration maxDe
                 threadCount,
                 Math.clamp(memoryBytes / threadCount, 1 << 20, MAX_BUFFER_BYTES),
                 settings.get(MAX_DELAY),
-                (long) threadCount * settings.get(BACKLOG_LIMIT_PER_THREAD));
+                (long) threadCount * settings.get(BACKLOG_LIMIT_PER_THREAD),
+                settings.get(SHARE_SEGMENTS));
     }
 }

@@ -11,6 +11,8 @@ public final class MessageTypes {
     public static final int HISTORY_BOUNDS = 46;
     public static final int HISTORY_DIGEST = 47;
     public static final int OPERATIONS = 48;
+    public static final int SEGMENT_OFFER = 90;
+    public static final int SEGMENT_CHUNK = 91;
 
     private MessageTypes() {}
 }

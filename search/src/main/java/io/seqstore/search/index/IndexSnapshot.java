@@ -29,6 +29,13 @@ final class IndexSnapshot extends MultiReader {
         getContext();
     }
 
+    /** Returns the last segments, whose ranges end above {@code seqNo}. */
+    List<SegmentLeaf> getSegmentsAbove(long seqNo) {
+        return segments.stream()
+                .dropWhile(segment -> segment.getInfo().lastSeqNo() <= seqNo)
+                .toList();
+    }
+
     Set<String> getFileNames() {
         return segments.stream().map(segment -> segment.getInfo().fileName()).collect(Collectors.toSet());
     }

@@ -23,7 +23,13 @@ public final class OperationCursor {
         unreadSeqNo = firstSeqNo;
     }
 
-    public boolean hasOperation() {
+    public void parseRemainingOperations(OperationParser parser) {
+        while (hasOperation()) {
+            parseNextOperation(parser);
+        }
+    }
+
+    boolean hasOperation() {
         while (index == endIndex) {
             batches.poll();
             if (batches.isEmpty()
@@ -39,7 +45,7 @@ public final class OperationCursor {
     }
 
     /** Requires {@link #hasOperation}. */
-    public void parseNextOperation(OperationParser parser) {
+    void parseNextOperation(OperationParser parser) {
         Batch batch = batches.getFirst();
         nextSeqNo = batch.getSeqNo(index) + 1;
         parser.parseOperation(batch, index++);

@@ -1,17 +1,21 @@
 package io.seqstore.search.index;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.StoreException;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.MergeSelector;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.SegmentMerge;
 import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +46,11 @@ public final class ShardIndex implements Closeable {
     private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, List.of());
     private boolean closed;
 
+    /** The end of the last sealed range. No regular merge spans it, so the next range has whole segments. */
+    private long sealedSeqNo;
+
+    private final LongArrayList unsealedDeletions = new LongArrayList();
+
     /** Opens the last commit in {@code path}, or an empty index. The directory is created when it is first needed. */
     public ShardIndex(Path path, OperationSource source, IndexResources resources) throws IOException {
         this.source = source;
@@ -51,7 +60,8 @@ public final class ShardIndex implements Closeable {
         List<String> fileNames = directory.listFiles();
         snapshot = CommitFile.readSnapshot(directory, source);
         committedSeqNo = snapshot.maxSeqNo;
-        mergeNeeded = !mergeSelector.selectMerge(snapshot.segments).isEmpty();
+        sealedSeqNo = snapshot.maxSeqNo;
+        mergeNeeded = !selectMerge(snapshot).isEmpty();
         retainedFiles = new HashSet<>(snapshot.getFileNames());
         try {
             for (String fileName : fileNames) {
@@ -113,14 +123,54 @@ public final class ShardIndex implements Closeable {
             RangeIndexer.Result result = rangeIndexer.indexRange(snapshot, toSeqNo, references);
             long[] deletedSeqNos = result.deletedSeqNos().toArray();
             Arrays.sort(deletedSeqNos);
-            replaceSnapshot(current -> {
-                List<SegmentLeaf> segments = new ArrayList<>(current.segments);
-                segments.addAll(result.segments());
-                segments.replaceAll(segment ->
-                        references.addReference(segment.withDeletions(segment.findDocuments(deletedSeqNos))));
-                return new IndexSnapshot(segments, toSeqNo, result.dynamicFields(), source);
-            });
+            appendSegments(result.segments(), deletedSeqNos, toSeqNo, result.dynamicFields(), references);
         }
+    }
+
+    /**
+     * Takes the place of {@link #indexOperations} for a range that another copy of the same history sealed. Returns false
+     * if the range does not continue this index. A failure of {@code files} leaves the index unchanged.
+     */
+    public boolean importRange(IndexedRange range, SegmentBytesSource files) throws IOException {
+        if (range.firstSeqNo() != snapshot.maxSeqNo + 1
+                || Collections.indexOfSubList(range.dynamicFields(), snapshot.dynamicFields) != 0) {
+            return false;
+        }
+        List<SegmentLeaf> segments = new ArrayList<>();
+        try (SegmentReferences references = new SegmentReferences()) {
+            for (IndexedRange.SegmentFile file : range.files()) {
+                segments.add(references.addReference(
+                        directory.addSegment(file.info(), target -> files.copyFile(file, target))));
+            }
+            appendSegments(segments, range.deletedSeqNos(), range.lastSeqNo(), range.dynamicFields(), references);
+            return true;
+        } catch (StoreException e) {
+            for (SegmentLeaf segment : segments) {
+                directory.deleteFile(segment.getInfo().fileName());
+            }
+            throw e;
+        }
+    }
+
+    public synchronized long getUnsealedOperationCount() {
+        return snapshot.maxSeqNo - sealedSeqNo;
+    }
+
+    /**
+     * Returns what was indexed since the previous call, which the caller must close. Returns null if that is nothing, or if
+     * a forced merge has mixed it with earlier operations. Its segments can merge with earlier ones only after this call.
+     */
+    public synchronized @Nullable SealedRange sealRange() {
+        directory.ensureOpen();
+        boolean separate = snapshot.getSegmentsAbove(sealedSeqNo).stream()
+                .allMatch(segment -> segment.getInfo().firstSeqNo() > sealedSeqNo);
+        SealedRange range = separate && snapshot.maxSeqNo > sealedSeqNo
+                ? new SealedRange(snapshot, sealedSeqNo + 1, unsealedDeletions.toArray())
+                : null;
+        sealedSeqNo = snapshot.maxSeqNo;
+        unsealedDeletions.release();
+        mergeNeeded = !selectMerge(snapshot).isEmpty();
+        return range;
     }
 
     public boolean needsMerge() {
@@ -131,7 +181,7 @@ public final class ShardIndex implements Closeable {
     public void mergeSegments() throws IOException {
         IndexSnapshot acquired = acquireSnapshot();
         try (Closeable _ = acquired::decRef) {
-            runMerge(mergeSelector.selectMerge(acquired.segments));
+            runMerge(selectMerge(acquired));
         }
     }
 
@@ -191,6 +241,31 @@ public final class ShardIndex implements Closeable {
         }
     }
 
+    private void appendSegments(
+            List<SegmentLeaf> added,
+            long[] deletedSeqNos,
+            long maxSeqNo,
+            List<FieldMapping> dynamicFields,
+            SegmentReferences references)
+            throws IOException {
+        replaceSnapshot(deletedSeqNos, current -> {
+            List<SegmentLeaf> segments = new ArrayList<>(current.segments);
+            segments.addAll(added);
+            segments.replaceAll(
+                    segment -> references.addReference(segment.withDeletions(segment.findDocuments(deletedSeqNos))));
+            return new IndexSnapshot(segments, maxSeqNo, dynamicFields, source);
+        });
+    }
+
+    private synchronized List<SegmentLeaf> selectMerge(IndexSnapshot candidates) {
+        List<SegmentLeaf> unsealed = candidates.getSegmentsAbove(sealedSeqNo);
+        List<SegmentLeaf> inputs = mergeSelector.selectMerge(unsealed);
+        return inputs.isEmpty()
+                ? mergeSelector.selectMerge(
+                        candidates.segments.subList(0, candidates.segments.size() - unsealed.size()))
+                : inputs;
+    }
+
     private void runMerge(List<SegmentLeaf> inputs) throws IOException {
         if (inputs.isEmpty()) {
             return;
@@ -198,7 +273,7 @@ public final class ShardIndex implements Closeable {
         SegmentMerge merge = new SegmentMerge(inputs);
         try (SegmentReferences references = new SegmentReferences();
                 SegmentLeaf merged = merge.writeSegment(directory)) {
-            replaceSnapshot(current -> {
+            replaceSnapshot(new long[0], current -> {
                 List<SegmentLeaf> segments = new ArrayList<>(current.segments);
                 int start = segments.stream()
                         .map(SegmentLeaf::getInfo)
@@ -220,25 +295,27 @@ public final class ShardIndex implements Closeable {
         }
     }
 
-    private void replaceSnapshot(IOFunction<IndexSnapshot, IndexSnapshot> change) throws IOException {
+    private void replaceSnapshot(long[] deletedSeqNos, IOFunction<IndexSnapshot, IndexSnapshot> change)
+            throws IOException {
         synchronized (updateLock) {
             IndexSnapshot current = acquireSnapshot();
             try (Closeable _ = current::decRef) {
-                publishSnapshot(change.apply(current)).decRef();
+                publishSnapshot(change.apply(current), deletedSeqNos).decRef();
             }
         }
         directory.ensureOpen();
     }
 
     /** Returns the snapshot that is no longer current, so that it is released outside the monitor. */
-    private synchronized IndexSnapshot publishSnapshot(IndexSnapshot next) {
+    private synchronized IndexSnapshot publishSnapshot(IndexSnapshot next, long[] deletedSeqNos) {
         if (closed) {
             return next;
         }
         IndexSnapshot previous = snapshot;
-        mergeNeeded = !mergeSelector.selectMerge(next.segments).isEmpty();
+        mergeNeeded = !selectMerge(next).isEmpty();
         snapshot = next;
         changedSinceCommit = true;
+        unsealedDeletions.add(deletedSeqNos);
         return previous;
     }
 

@@ -126,6 +126,16 @@ public final class DateFormat {
         return alternatives.getFirst().format(instant, zone);
     }
 
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof DateFormat format && pattern.equals(format.pattern);
+    }
+
+    @Override
+    public int hashCode() {
+        return pattern.hashCode();
+    }
+
     private static Alternative createAlternative(String text) {
         if (text.isBlank()) {
             throw new IllegalArgumentException("an alternative is empty");

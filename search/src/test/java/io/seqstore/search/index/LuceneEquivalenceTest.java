@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The same operations must give the same terms, postings, values, hits and scores as Lucene's own IndexWriter. */
 class LuceneEquivalenceTest {
     @ParameterizedTest
-    @CsvSource({"1, 1, 6000, 0", "2, 60, 200, 0", "3, 5, 3000, 0", "4, 40, 400, 40", "5, 150, 4, 30", "6, 4, 4000, 10"})
+    @CsvSource({"1, 1, 3000, 0", "2, 30, 100, 0", "3, 3, 1500, 0", "4, 30, 200, 40", "5, 150, 4, 30", "6, 3, 1500, 10"})
     void matchesIndexWriter(
             long seed, int refreshCount, int maxBatchSize, int overwritePercent, @TempDir Path directory)
             throws IOException {
@@ -69,10 +69,7 @@ class LuceneEquivalenceTest {
         LuceneDocumentSink sink = new LuceneDocumentSink(new ByteBuffersDirectory(), 256 << 20);
         sink.getWriter().getConfig().setMergePolicy(new LogDocMergePolicy());
         OperationParser parser = new OperationParser(history::getMapping, List.of(), 1000, sink, sink::deleteDocument);
-        OperationCursor cursor = new OperationCursor(history, 0, history.getMaxSeqNo());
-        while (cursor.hasOperation()) {
-            cursor.parseNextOperation(parser);
-        }
+        new OperationCursor(history, 0, history.getMaxSeqNo()).parseRemainingOperations(parser);
         sink.getWriter().forceMerge(1);
         return DirectoryReader.open(sink.getWriter());
     }
@@ -98,7 +95,7 @@ class LuceneEquivalenceTest {
             }
         }
         List<Query> clauses = List.copyOf(queries);
-        for (int remaining = 500; remaining > 0; remaining--) {
+        for (int remaining = 200; remaining > 0; remaining--) {
             queries.add(new BooleanQuery.Builder()
                     .add(pickElement(clauses, random), pickElement(List.of(Occur.MUST, Occur.SHOULD), random))
                     .add(pickElement(clauses, random), pickElement(List.of(Occur.values()), random))

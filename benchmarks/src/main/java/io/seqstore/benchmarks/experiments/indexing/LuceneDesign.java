@@ -37,10 +37,7 @@ abstract class LuceneDesign implements IndexDesign {
     final void parseRange(long firstSeqNo, long lastSeqNo, DocumentSink sink) {
         OperationParser parser =
                 new OperationParser(corpus::getMapping, List.of(), corpus.getFieldLimit(), sink, _ -> {});
-        OperationCursor cursor = new OperationCursor(corpus, firstSeqNo, lastSeqNo);
-        while (cursor.hasOperation()) {
-            cursor.parseNextOperation(parser);
-        }
+        new OperationCursor(corpus, firstSeqNo, lastSeqNo).parseRemainingOperations(parser);
     }
 
     @Override

@@ -123,9 +123,7 @@ final class PostingsBlock {
 
     /** Copies everything after the first varint of a packed block. */
     void copyBody(WireWriter target) {
-        int length = input.offset - bodyOffset;
-        int targetOffset = target.reserveBytes(length);
-        data.get(bodyOffset, target.getBuffer(), targetOffset, length);
+        segment.copyBytes(bodyOffset, input.offset - bodyOffset, target);
     }
 
     private void verifyUpTo(int offset) {

@@ -2,6 +2,7 @@ package io.seqstore.search.index.format;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -14,8 +15,9 @@ import java.util.zip.CRC32C;
  * served, and opening a segment does not read all of it.
  */
 public final class SegmentData {
+    public static final int FORMAT_VERSION = 1;
+
     static final int MAGIC = 0x47455351;
-    static final int FORMAT_VERSION = 1;
     static final int PAGE_SHIFT = 14;
     static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
@@ -68,6 +70,15 @@ public final class SegmentData {
     public void verifyAllPages() {
         expireVerification();
         verifyRange(0, contentBytes);
+    }
+
+    /** Appends a range of the file, which is verified first, to {@code target}. */
+    public void copyBytes(int offset, int length, WireWriter target) {
+        if (offset < contentBytes) {
+            verifyRange(offset, Math.min(length, contentBytes - offset));
+        }
+        int targetOffset = target.reserveBytes(length);
+        data.get(offset, target.getBuffer(), targetOffset, length);
     }
 
     void verifyRange(int offset, int length) {

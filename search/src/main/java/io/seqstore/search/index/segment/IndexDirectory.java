@@ -40,15 +40,22 @@ public final class IndexDirectory {
             int documentCount, long firstSeqNo, long lastSeqNo, IOConsumer<SegmentWriter> fields) throws IOException {
         String fileName =
                 firstSeqNo + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".search";
-        try (OutputStream stream = createFile(fileName)) {
+        return addSegment(new SegmentInfo(fileName, documentCount, firstSeqNo, lastSeqNo), stream -> {
             SegmentWriter writer = new SegmentWriter(stream);
             fields.accept(writer);
             writer.finishSegment();
-        } catch (IOException e) {
-            deleteFile(fileName);
+        });
+    }
+
+    /** Stores the bytes of a segment, without syncing them, and opens it. */
+    public SegmentLeaf addSegment(SegmentInfo info, IOConsumer<OutputStream> contents) throws IOException {
+        try (OutputStream stream = createFile(info.fileName())) {
+            contents.accept(stream);
+        } catch (IOException | RuntimeException e) {
+            deleteFile(info.fileName());
             throw e;
         }
-        return openSegment(new SegmentInfo(fileName, documentCount, firstSeqNo, lastSeqNo), null);
+        return openSegment(info, null);
     }
 
     public SegmentLeaf openSegment(SegmentInfo info, @Nullable FixedBitSet liveDocuments) throws IOException {

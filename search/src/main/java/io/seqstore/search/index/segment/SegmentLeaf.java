@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.format.ColumnReader;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
@@ -41,6 +42,10 @@ public final class SegmentLeaf extends PlainLeafReader {
 
     public long getSizeBytes() {
         return segment.data.getSizeBytes();
+    }
+
+    public void copyBytes(int offset, int length, WireWriter target) {
+        segment.data.copyBytes(offset, length, target);
     }
 
     /** Call it before a search: pages that were verified long before {@code nowNanos} are then verified again. */

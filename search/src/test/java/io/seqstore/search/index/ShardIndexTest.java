@@ -1,0 +1,281 @@
+package io.seqstore.search.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.mapping.FieldMapping;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IORunnable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardIndexTest {
+    private final Random random = new Random(1);
+    private final MemoryOperationSource history = new MemoryOperationSource("{}");
+    private final Map<String, Long> liveSeqNos = new HashMap<>();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void reopensAtTheLastCommitAndRepeatsLaterDeletions() throws IOException {
+        try (ShardIndex index = openIndex("copy")) {
+            index.indexOperations(appendOperations(500));
+            index.commit();
+            index.indexOperations(appendOperations(500));
+            index.forceMerge();
+        }
+        try (ShardIndex index = openIndex("copy")) {
+            assertThat(index.getIndexedSeqNo()).isEqualTo(499);
+            assertThat(listFiles("copy")).hasSize(2);
+            index.indexOperations(history.getMaxSeqNo());
+            assertLiveDocuments(index);
+        }
+    }
+
+    @Test
+    void keepsDeletionsThatArriveDuringMergesAndCommits() throws Exception {
+        AtomicBoolean finished = new AtomicBoolean();
+        try (ShardIndex index = openIndex("copy");
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Future<Object>> tasks = Stream.<IORunnable>of(index::forceMerge, index::commit)
+                    .map(task -> executor.submit(() -> {
+                        while (!finished.get()) {
+                            task.run();
+                        }
+                        return null;
+                    }))
+                    .toList();
+            try {
+                for (int round = 0; round < 300; round++) {
+                    index.indexOperations(appendOperations(30));
+                    assertLiveDocuments(index);
+                }
+            } finally {
+                finished.set(true);
+            }
+            for (Future<Object> task : tasks) {
+                task.get();
+            }
+        }
+        try (ShardIndex index = openIndex("copy")) {
+            index.indexOperations(history.getMaxSeqNo());
+            assertLiveDocuments(index);
+        }
+    }
+
+    @Test
+    void boundsTheSegmentCountAndDeletesMergedFiles() throws IOException {
+        try (ShardIndex index = openIndex("copy")) {
+            for (int round = 0; round < 600; round++) {
+                index.indexOperations(history.appendOperation("id" + round, "{}"));
+                index.mergeSegments();
+            }
+            assertThat(listFiles("copy")).hasSizeLessThan(13);
+        }
+    }
+
+    @Test
+    void derivesTheSameDynamicFieldsInParallel() throws IOException {
+        for (int number = 0; number < 6_000; number++) {
+            String value = List.of("1", "1.5", "\"x\"", "true").get(random.nextInt(4));
+            history.appendOperation(
+                    "id" + random.nextInt(3_000), "{\"f" + random.nextInt(1 + number / 10) + "\":" + value + "}");
+        }
+        try (ShardIndex sequential = openIndex("sequential");
+                ShardIndex parallel = openIndex("parallel")) {
+            for (int seqNo = 99; seqNo < 6_000; seqNo += 100) {
+                sequential.indexOperations(seqNo);
+            }
+            parallel.indexOperations(history.getMaxSeqNo());
+
+            assertThat(countDocumentsByField(parallel))
+                    .hasSize(history.getFieldLimit())
+                    .isEqualTo(countDocumentsByField(sequential));
+        }
+    }
+
+    @Test
+    void importsSealedRangesAndIndexesTheMissedOnes() throws IOException {
+        try (ShardIndex primary = openIndex("primary");
+                ShardIndex replica = openIndex("replica")) {
+            for (int round = 0; round < 20; round++) {
+                for (int remaining = 1 + random.nextInt(20); remaining > 0; remaining--) {
+                    primary.indexOperations(appendOperations(40));
+                    primary.mergeSegments();
+                }
+                try (SealedRange sealed = primary.sealRange()) {
+                    primary.forceMerge();
+                    if (round % 3 == 2) {
+                        replica.indexOperations(sealed.getRange().firstSeqNo());
+                    }
+                    assertThat(importRange(sealed, replica)).isEqualTo(round % 3 != 2);
+                }
+                replica.indexOperations(history.getMaxSeqNo());
+                replica.mergeSegments();
+                assertLiveDocuments(replica);
+            }
+        }
+    }
+
+    @Test
+    void staysUnchangedWhenAnImportFails() throws IOException {
+        try (ShardIndex primary = openIndex("primary");
+                ShardIndex replica = openIndex("replica")) {
+            primary.indexOperations(appendOperations(40));
+            try (SealedRange sealed = primary.sealRange()) {
+                assertThatThrownBy(() -> replica.importRange(sealed.getRange(), (_, target) -> {
+                            target.write(1);
+                            throw StoreException.ofUnavailableShard("disconnected");
+                        }))
+                        .hasMessage("disconnected");
+            }
+            assertThat(replica.getIndexedSeqNo()).isEqualTo(-1);
+            assertThat(listFiles("replica")).isEmpty();
+        }
+    }
+
+    @Test
+    void offersNoRangeThatAForcedMergeMixedWithOlderOperations() throws IOException {
+        try (ShardIndex index = openIndex("copy")) {
+            index.indexOperations(appendOperations(40));
+            index.sealRange().close();
+            index.indexOperations(appendOperations(40));
+            index.forceMerge();
+
+            assertThat(index.sealRange()).isNull();
+        }
+    }
+
+    @Test
+    void keepsViewsUsableAndChangesNoFileAfterClosing() throws IOException {
+        ShardIndex index = openIndex("copy");
+        index.indexOperations(appendOperations(100));
+        try (SearchView view = index.acquireView()) {
+            List<Long> expected = readLiveSeqNos(view);
+            index.close();
+
+            assertThatThrownBy(() -> index.indexOperations(appendOperations(100)))
+                    .hasMessageContaining("closed");
+            assertThat(listFiles("copy")).hasSize(1);
+            assertThat(readLiveSeqNos(view)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void neverServesOrMergesAFlippedByte() throws IOException {
+        try (ShardIndex index = openIndex("copy")) {
+            index.indexOperations(appendOperations(700));
+            index.commit();
+        }
+        for (Path file : listFiles("copy")) {
+            byte[] bytes = Files.readAllBytes(file);
+            for (int offset = bytes.length - 1; offset >= 0; offset -= 1 + (bytes.length - offset) / 10) {
+                bytes[offset] ^= 4;
+                Files.write(file, bytes);
+                assertThatThrownBy(
+                                () -> {
+                                    try (ShardIndex index = openIndex("copy")) {
+                                        assertLiveDocuments(index);
+                                        index.forceMerge();
+                                    }
+                                },
+                                "%s at offset=%d",
+                                file,
+                                offset)
+                        .isInstanceOf(CorruptDataException.class);
+                bytes[offset] ^= 4;
+            }
+            Files.write(file, bytes);
+        }
+    }
+
+    private ShardIndex openIndex(String name) throws IOException {
+        return new ShardIndex(directory.resolve(name), history, new IndexResources(1 << 20, ForkJoinPool.commonPool()));
+    }
+
+    private static boolean importRange(SealedRange sealed, ShardIndex replica) throws IOException {
+        WireWriter offer = new WireWriter();
+        sealed.getRange().writeTo(offer);
+        return replica.importRange(IndexedRange.readFrom(offer.toReader()), (file, target) -> {
+            WireWriter bytes = new WireWriter();
+            assertThat(sealed.readBytes(file.info().fileName(), 0, file.sizeBytes(), bytes))
+                    .isTrue();
+            target.write(bytes.toByteArray());
+        });
+    }
+
+    /** Overwrites and deletes random ids, and returns the last sequence number. */
+    private long appendOperations(int count) {
+        for (int remaining = count; remaining > 0; remaining--) {
+            String id = "id" + random.nextInt(1_000);
+            if (random.nextInt(5) == 0) {
+                history.appendOperation(id, null);
+                liveSeqNos.remove(id);
+            } else {
+                liveSeqNos.put(id, history.appendOperation(id, "{\"message\":\"common " + random.nextLong() + "\"}"));
+            }
+        }
+        return history.getMaxSeqNo();
+    }
+
+    private void assertLiveDocuments(ShardIndex index) throws IOException {
+        try (SearchView view = index.acquireView()) {
+            assertThat(readLiveSeqNos(view))
+                    .isEqualTo(liveSeqNos.values().stream().sorted().toList());
+            assertThat(view.getSearcher().count(view.getField("message").newTermQuery(new BytesRef("common"))))
+                    .isEqualTo(liveSeqNos.size());
+        }
+    }
+
+    private static List<Long> readLiveSeqNos(SearchView view) throws IOException {
+        List<Long> seqNos = new ArrayList<>();
+        for (LeafReaderContext context : view.getReader().leaves()) {
+            LeafReader leaf = context.reader();
+            NumericDocValues values = view.getSeqNos(leaf);
+            while (values.nextDoc() != NumericDocValues.NO_MORE_DOCS) {
+                if (leaf.getLiveDocs() == null || leaf.getLiveDocs().get(values.docID())) {
+                    seqNos.add(values.longValue());
+                }
+            }
+        }
+        return seqNos;
+    }
+
+    private static List<String> countDocumentsByField(ShardIndex index) throws IOException {
+        List<String> counts = new ArrayList<>();
+        try (SearchView view = index.acquireView()) {
+            for (FieldMapping field : view.getCatalog().getDynamicFields()) {
+                counts.add(field.getIndexedName() + "="
+                        + view.getSearcher().count(new SearchField(field).newExistsQuery()));
+            }
+        }
+        return counts;
+    }
+
+    private List<Path> listFiles(String name) throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve(name))) {
+            return files.toList();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.seqstore.search.mapping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
+import java.time.ZoneId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MappingTest {
+    private static final Mapping MAPPING = Mapping.parse(readJson("{'properties':{'a.b':{'type':'text'}}}"));
+
+    @Test
+    void mergesDottedAndNestedDefinitions() {
+        Mapping merged = MAPPING.merge(readJson("{'properties':{'a':{'properties':{'c':{'type':'ip'}}}}}"));
+
+        assertThat(merged.toJson())
+                .isEqualTo(readJson("{'properties':{'a':{'properties':{'b':{'type':'text'},'c':{'type':'ip'}}}}}"));
+    }
+
+    @Test
+    void letsALaterTemplateReplaceAField() {
+        Mapping composed =
+                Mapping.compose(List.of(MAPPING.toJson(), readJson("{'properties':{'a.b':{'type':'long'}}}")));
+
+        assertThat(composed.getField("a.b").kind()).isEqualTo(FieldKind.LONG);
+    }
+
+    @Test
+    void rendersDynamicFieldsWithoutReplacingExplicitOnes() {
+        JsonNode json =
+                MAPPING.toJson(List.of(FieldCatalog.createField("a.b", "long"), FieldCatalog.createField("c", "long")));
+
+        assertThat(json)
+                .isEqualTo(readJson("{'properties':{'a':{'properties':{'b':{'type':'text'}}},'c':{'type':'long'}}}"));
+    }
+
+    @Test
+    void resolvesAliasesAndOrdersVariants() {
+        Mapping mapping = MAPPING.merge(readJson("{'properties':{'c':{'type':'alias','path':'a.b'}}}"));
+        FieldCatalog catalog = new FieldCatalog(mapping, List.of(FieldCatalog.createField("a.b", "long")));
+
+        assertThat(catalog.getVariants("c"))
+                .extracting(FieldMapping::getIndexedName)
+                .containsExactly("a.b#text", "a.b#long");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'properties':{'a.b':{'type':'long'}}} | from type [text] to [long]
+            {'properties':{'a':{'type':'long'}}} | from type [object] to [long]
+            {'properties':{'a.b':{'type':'text','analyzer':'simple'}}} | [analyzer]
+            {'properties':{'c':{'type':'join'}}} | [join]
+            {'properties':{'c':{'type':'text','analyzer':'custom'}}} | [custom]
+            {'properties':{'c':{'type':'long','script':'1'}}} | [script]
+            {'properties':{'c':{'type':'date','format':'invalid'}}} | [invalid]
+            {'properties':{'c':{'type':'alias','path':'d'}}} | path=[d]
+            {'properties':{'c..d':{'type':'long'}}} | empty
+            {'properties':{'_id':{'type':'long'}}} | metadata
+            {'properties':[]} | must be an object
+            {'_source':{'enabled':false}} | _source
+            {'runtime':{}} | [runtime]
+            {'enabled':false} | [enabled]
+            {'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'join'}}}]} | [join]
+            """)
+    void refusesUpdateAndNamesTheCause(String update, String expectedMessage) {
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> MAPPING.merge(readJson(update)))
+                .withMessageContaining(expectedMessage)
+                .matches(error -> error.getStatus() == 400);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            strict_date_optional_time; 2027-03; false; 2027-02-28T23:00:00Z
+            strict_date_optional_time; 2027-03-04T05; true; 2027-03-04T04:59:59.999999999Z
+            strict_date_optional_time; 2027-03-04T05:06:07,5-0130; true; 2027-03-04T06:36:07.500Z
+            date_optional_time; 2027-3-4T5:6Z; false; 2027-03-04T05:06:00Z
+            epoch_millis; -1.5; false; 1969-12-31T23:59:59.998500Z
+            epoch_second; 1; true; 1970-01-01T00:00:01.999999999Z
+            basic_date||dd/MMM/yyyy:HH:mm:ss Z; 04/Mar/2027:05:06:07 +0000; false; 2027-03-04T05:06:07Z
+            """)
+    void parsesDates(String pattern, String text, boolean roundUp, String expected) {
+        assertThat(DateFormat.forPattern(pattern).parse(text, ZoneId.of("+01:00"), roundUp))
+                .hasToString(expected);
+    }
+
+    private static JsonNode readJson(String text) {
+        return Mapping.readJson(text.replace('\'', '"'));
+    }
+}

@@ -1,0 +1,154 @@
+package io.seqstore.tests.indexing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Every copy's search index gives the same answers, whether it was imported, built, or rebuilt after damage. */
+class SearchIndexIT {
+    private final Random random = new Random(1);
+    private final Map<Integer, Integer> valuesById = new HashMap<>();
+    private final List<String> replicas = new ArrayList<>();
+    private TestCluster cluster;
+    private String primary;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = TestCluster.builder(3)
+                .withSetting("cluster.rebalance.delay", "-1")
+                .withSetting("indexing.memory_limit", "1mb")
+                .withSetting("indexing.max_delay", "1s")
+                .start();
+        cluster.getClient()
+                .put("/logs", "{\"settings\":{\"number_of_shards\":1}}")
+                .requireSuccess();
+        cluster.waitForGreen();
+        primary = cluster.findPrimaryNode("logs", 0);
+        replicas.addAll(cluster.getDataNodeNames());
+        replicas.remove(primary);
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void importedSegmentsSurviveTheLossOfThePrimary() throws Exception {
+        // A segment's name is random, so a common name proves an import.
+        Polling.waitUntil("both replicas hold a segment of the primary", () -> {
+            writeDocuments(1);
+            return replicas.stream()
+                    .allMatch(replica ->
+                            listSegmentNames(replica).stream().anyMatch(listSegmentNames(primary)::contains));
+        });
+        writeDocuments(30);
+
+        cluster.killNodes(primary);
+        writeDocuments(10);
+        replicas.forEach(this::assertSearchResult);
+
+        cluster.startNodes(primary);
+        writeDocuments(10);
+        cluster.waitForGreen();
+        cluster.getDataNodeNames().forEach(this::assertSearchResult);
+    }
+
+    @Test
+    void rebuildsDamagedIndicesFromCompactedHistory() throws Exception {
+        writeDocuments(10);
+        Polling.waitUntil("both replicas have compacted their history", () -> {
+            cluster.getClient().post("/logs/_forcemerge").requireSuccess();
+            return replicas.stream()
+                    .allMatch(replica -> cluster.getClient()
+                                    .get("/logs/_operations?shard=0&from_seq_no=0&preference=_only_nodes:" + replica)
+                                    .status()
+                            == 410);
+        });
+        cluster.killNodes(replicas.toArray(String[]::new));
+        assertThat(listSegments(replicas.getFirst())).isNotEmpty().allMatch(File::delete);
+        assertThat(listSegments(replicas.getLast())).isNotEmpty();
+        for (File segment : listSegments(replicas.getLast())) {
+            byte[] bytes = Files.readAllBytes(segment.toPath());
+            Arrays.fill(bytes, 0, bytes.length / 2, (byte) 1);
+            Files.write(segment.toPath(), bytes);
+        }
+
+        cluster.startNodes(replicas.toArray(String[]::new));
+        cluster.waitForGreen();
+        writeDocuments(3);
+
+        cluster.getDataNodeNames().forEach(this::assertSearchResult);
+        for (String replica : replicas) {
+            assertThat(cluster.readLog(replica)).contains("failed and will be rebuilt");
+        }
+    }
+
+    private List<String> listSegmentNames(String nodeName) {
+        return listSegments(nodeName).stream().map(File::getName).toList();
+    }
+
+    private List<File> listSegments(String nodeName) {
+        return listFiles(cluster.getNode(nodeName).getDataDirectory().toFile())
+                .filter(file -> file.getName().endsWith(".search"))
+                .toList();
+    }
+
+    /** Unlike Files.walk, this tolerates files that are deleted meanwhile. */
+    private static Stream<File> listFiles(File root) {
+        File[] children = root.listFiles();
+        return children == null ? Stream.of(root) : Stream.of(children).flatMap(SearchIndexIT::listFiles);
+    }
+
+    private void writeDocuments(int bulkCount) {
+        for (int bulk = 0; bulk < bulkCount; bulk++) {
+            StringBuilder body = new StringBuilder();
+            for (int id : random.ints(1000, 0, 8000).toArray()) {
+                if (random.nextInt(10) == 0 && valuesById.remove(id) != null) {
+                    body.append("{\"delete\":{\"_id\":\"%d\"}}\n".formatted(id));
+                } else {
+                    valuesById.put(id, random.nextInt(1_000_000));
+                    body.append("{\"index\":{\"_id\":\"%d\"}}\n{\"message\":\"request %d done\",\"value\":%d}\n"
+                            .formatted(id, id, valuesById.get(id)));
+                }
+            }
+            assertThat(cluster.getClient()
+                            .post("/logs/_bulk", body.toString())
+                            .requireSuccess()
+                            .get("errors")
+                            .asBoolean())
+                    .isFalse();
+        }
+    }
+
+    /** A copy may refuse searches while it is rebuilding, but its first answer must be right. */
+    private void assertSearchResult(String nodeName) {
+        String search = """
+                {"size":0,"track_total_hits":true,"query":{"match":{"message":"done"}},"aggs":{"total":{"sum":{"field":"value"}}}}""";
+        JsonNode response = Polling.retryUntilSuccess("search on " + nodeName, () -> {
+            cluster.getClient().post("/logs/_refresh").requireSuccess();
+            return cluster.getClient()
+                    .post("/logs/_search?allow_partial_search_results=false&preference=_only_nodes:" + nodeName, search)
+                    .requireSuccess();
+        });
+        assertThat(response.at("/hits/total/value").asInt()).isEqualTo(valuesById.size());
+        assertThat(response.at("/aggregations/total/value").asLong())
+                .isEqualTo(valuesById.values().stream()
+                        .mapToLong(Integer::longValue)
+                        .sum());
+    }
+}

@@ -62,8 +62,13 @@ final class CopyGuard {
     void checkUsable() {
         if (!isUsable()) {
             StoreException cause = failure;
-            throw StoreException.ofUnavailableShard("the local copy of shard " + shardId
-                    + (cause == null ? " is closed" : " failed: " + cause.getReason()));
+            // Replication rebuilds the copy only if it finds corruption among the causes.
+            throw new StoreException(
+                    503,
+                    "unavailable_shards_exception",
+                    "the local copy of shard " + shardId
+                            + (cause == null ? " is closed" : " failed: " + cause.getReason()),
+                    cause);
         }
     }
 

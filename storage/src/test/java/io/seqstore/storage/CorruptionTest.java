@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
-import io.seqstore.common.StoreException;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,7 +44,7 @@ class CorruptionTest {
                     .isInstanceOf(CorruptDataException.class);
 
             assertThat(failedShards).containsExactly(TestStorage.SHARD_ID);
-            assertThatThrownBy(() -> copy.findVersion("id")).isInstanceOf(StoreException.class);
+            assertThatThrownBy(() -> copy.findVersion("id")).hasCauseInstanceOf(CorruptDataException.class);
             assertThat(TestStorage.openStorage(disk).listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
             assertThat(disk.exists(path)).isTrue();
         }

@@ -89,10 +89,8 @@ final class OpenCopy {
     }
 
     void tick() {
-        if (!isInstalling()) {
-            role.tick();
-            context.getReads().tick(role);
-        }
+        role.tick();
+        context.getReads().tick(role);
     }
 
     boolean isIdle() {

@@ -21,6 +21,9 @@ public final class Timeouts {
 
     public static final long SUSTAINED_LAG_MILLIS = 5_000;
 
+    /** How long a copy that was removed as slow must go without lag before it is admitted again. */
+    public static final long READMISSION_MILLIS = 1_000;
+
     /** How long a copy that is catching up may be silent before its session starts again. */
     public static final long SESSION_MILLIS = 10_000;
 

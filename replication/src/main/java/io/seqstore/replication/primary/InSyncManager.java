@@ -84,11 +84,15 @@ final class InSyncManager {
         }
         PeerHealth health = session.getHealth();
         boolean unresponsive = health.isDisconnected()
-                || health.isOverdue()
+                || (peer.isRequired() ? health.isOverdue() : health.getStallMillis() >= Timeouts.STALL_MILLIS)
                 || health.getSilenceMillis(copy.getNowMillis()) > Timeouts.SESSION_MILLIS;
+        boolean stillSlow = peer.removedAsSlow
+                && copy.hasMinInSyncCopies()
+                && health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS;
         if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
             peer.endSession(copy.getNowMillis());
-        } else if (!peer.isRequired() && session.isCaughtUp()) {
+        } else if (!peer.isRequired() && session.isCaughtUp() && !stillSlow) {
+            health.resetCheckpointProgress();
             peer.membership = Peer.Membership.ADMITTING;
             peer.admissionSeqNo = log.getMaxSeqNo();
             FaultPoints.hit("catch_up.admission_started");
@@ -111,6 +115,8 @@ final class InSyncManager {
         members.addAll(admissions);
         removals.forEach((peer, cause) -> {
             members.remove(peer.identity);
+            peer.removedAsSlow =
+                    peer.session != null && peer.session.getHealth().isOverdue();
             LOG.info(
                     "shard {} removes {} from the in-sync set in term {} ({}): localCheckpoint={}, maxSeqNo={}",
                     copy.getShardId(),

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The primary's record of one other assigned copy, in one incarnation of its node. */
 final class Peer {
     private static final long MIN_REJOIN_DELAY_MILLIS = 100;
-    private static final long MAX_REJOIN_DELAY_MILLIS = 12_800;
+    private static final long MAX_REJOIN_DELAY_MILLIS = 6_400;
     private static final long REJOIN_DELAY_RESET_MILLIS = 30_000;
 
     final InSyncCopy identity;
@@ -20,6 +20,9 @@ final class Peer {
 
     /** The copy's persisted global checkpoint, or the inherited retention floor until it reports one. */
     long retainedSeqNo;
+
+    /** The copy was removed for being slow, so it must keep up with the live stream before it is required again. */
+    boolean removedAsSlow;
 
     private long rejoinDelayMillis;
     private long sessionEndMillis;

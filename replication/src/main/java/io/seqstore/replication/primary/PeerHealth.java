@@ -5,14 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What the primary has itself observed about a copy during one session. */
 final class PeerHealth {
-    private final ProgressMonitor checkpointProgress = new ProgressMonitor();
     private final ProgressMonitor confirmationProgress = new ProgressMonitor();
+    private ProgressMonitor checkpointProgress = new ProgressMonitor();
+    private long lastLagMillis;
     private long lastMessageMillis;
     private long unresponsiveUntilMillis;
     private boolean disconnected;
     private @Nullable String failure;
 
     PeerHealth(long nowMillis) {
+        lastLagMillis = nowMillis;
         lastMessageMillis = nowMillis;
     }
 
@@ -33,6 +35,9 @@ final class PeerHealth {
     void addSample(long checkpoint, long expectedCheckpoint, long round, long expectedRound, long nowMillis) {
         checkpointProgress.addSample(checkpoint, expectedCheckpoint, nowMillis);
         confirmationProgress.addSample(round, expectedRound, nowMillis);
+        if (checkpointProgress.isLagging()) {
+            lastLagMillis = nowMillis;
+        }
         if (checkpointProgress.isHalfOverdue() || confirmationProgress.isHalfOverdue()) {
             unresponsiveUntilMillis = nowMillis + Timeouts.STALL_MILLIS / 2;
         }
@@ -46,6 +51,15 @@ final class PeerHealth {
     @Nullable
     String getFailure() {
         return failure;
+    }
+
+    /** Forgets the lag of the catch-up, which must not count against the admitted copy. */
+    void resetCheckpointProgress() {
+        checkpointProgress = new ProgressMonitor();
+    }
+
+    long getMillisWithoutLag(long nowMillis) {
+        return nowMillis - lastLagMillis;
     }
 
     boolean isDisconnected() {

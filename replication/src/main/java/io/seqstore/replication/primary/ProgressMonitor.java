@@ -38,6 +38,10 @@ final class ProgressMonitor {
         return behind;
     }
 
+    boolean isLagging() {
+        return behind && sampleMillis - markMillis > Timeouts.LAG_MILLIS;
+    }
+
     /** Returns for how long the value has been behind without changing. */
     long getStallMillis() {
         return sampleMillis - progressMillis;
@@ -54,6 +58,6 @@ final class ProgressMonitor {
 
     private boolean hasUsedDeadlineShare(double share) {
         return getStallMillis() >= share * Timeouts.STALL_MILLIS
-                || (behind && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS);
+                || (isLagging() && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS);
     }
 }

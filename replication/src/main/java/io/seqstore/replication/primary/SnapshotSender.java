@@ -41,7 +41,7 @@ final class SnapshotSender {
 
     void onChunkRequest(long offset) {
         nextOfferMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
-        if (!snapshot.isReady()) {
+        if (offer == null || offset >= offer.totalBytes() || !snapshot.isReady()) {
             return;
         }
         repeatCount = offset == servedOffset ? repeatCount + 1 : 0;

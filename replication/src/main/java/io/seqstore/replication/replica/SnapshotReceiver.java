@@ -68,9 +68,9 @@ final class SnapshotReceiver {
     }
 
     void requestChunkIfDue() {
-        if (isAwaitingChunk()
-                && copy.getNowMillis() >= nextRequestMillis
-                && !copy.getHost().isFileCopyThrottled()) {
+        boolean requesting =
+                isInstalling() || (isAwaitingChunk() && !copy.getHost().isFileCopyThrottled());
+        if (requesting && copy.getNowMillis() >= nextRequestMillis) {
             nextRequestMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
             sender.accept(new ToPrimary.ChunkRequest(nextOffset));
         }

@@ -72,6 +72,10 @@ class MembershipScenarioTest extends Scenario {
             indexDocument("a");
         }
         assertThat(isInSyncSet(replicaA)).isFalse();
+        for (int number = 0; number < 200; number++) {
+            assertThat(measureMillis(() -> indexDocument("b"))).isLessThan(50);
+            scheduler.runFor(100);
+        }
 
         replicaA.setSyncMillis(1);
         assertSeqNoOnAllCopies("a", 14);

@@ -156,10 +156,15 @@ public final class StorageBenchmark {
         measureLookups(
                 "present id", (batchNumber, index) -> findSeqNo(batchNumber, index) == getSeqNo(batchNumber, index));
         SourceReader reader = new SourceReader();
-        measureLookups("get", (batchNumber, index) -> {
+        BiPredicate<Integer, Integer> get = (batchNumber, index) -> {
             var stored = requireNonNull(getCopy(batchNumber).findOperation(findSeqNo(batchNumber, index)));
             return Arrays.equals(
                     reader.seek(stored.batch(), stored.operationIndex()).toByteArray(), sources.get(index));
+        };
+        measureLookups("uniform get", get);
+        measureLookups("Zipf get", (batchNumber, index) -> {
+            int rank = (int) Math.pow(1_000_000, random.nextDouble());
+            return get.test(rank % requestIds.size(), rank / requestIds.size() % BATCH_SIZE);
         });
     }
 

@@ -1,6 +1,7 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.storage.history.OperationCache;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,6 +11,7 @@ import java.util.function.BiConsumer;
 final class StorageContext {
     final StorageConfig config;
     final WriteAheadLog wal;
+    final OperationCache operationCache;
     final AtomicLong heapBytes = new AtomicLong();
     final LongAdder flushCount = new LongAdder();
     final LongAdder compactionCount = new LongAdder();
@@ -25,5 +27,6 @@ final class StorageContext {
     StorageContext(StorageConfig config, WriteAheadLog wal) {
         this.config = config;
         this.wal = wal;
+        operationCache = new OperationCache(config.heapBytes() / 2);
     }
 }

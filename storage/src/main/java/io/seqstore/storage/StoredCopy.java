@@ -4,7 +4,6 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.Operation;
-import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStore;
@@ -13,6 +12,7 @@ import io.seqstore.replication.port.FileSnapshot;
 import io.seqstore.replication.port.SnapshotInstaller;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.history.OperationCache;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.io.CopyDirectory;
@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredCopy implements CopyStore {
     private final CopyDirectory directory;
     private final History historyReader;
+    private final OperationCache operationCache;
     final CopyGuard guard;
     final StableHistory stableHistory;
     final CopyLog log;
@@ -40,6 +41,7 @@ public final class StoredCopy implements CopyStore {
 
     StoredCopy(ShardId shardId, CopyDirectory directory, StorageContext context, Manifest manifest) {
         this.directory = directory;
+        operationCache = context.operationCache;
         guard = new CopyGuard(shardId, directory, context);
         stableHistory = new StableHistory(manifest.files(), manifest.liveDocumentCount(), context.heapBytes);
         log = new CopyLog(shardId, context.wal, stableHistory, manifest);
@@ -143,20 +145,9 @@ public final class StoredCopy implements CopyStore {
 
     @Override
     public @Nullable StoredOperation findOperation(long seqNo) {
-        return guard.callGuarded(() -> Optional.ofNullable(loadOperation(seqNo)))
+        return guard.callGuarded(() -> Optional.ofNullable(operationCache.findOperation(
+                        stableHistory, log.getState().historyId(), seqNo)))
                 .orElse(null);
-    }
-
-    private @Nullable StoredOperation loadOperation(long seqNo) throws IOException {
-        Batch batch = stableHistory.findCeilingBatch(seqNo);
-        int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
-        if (batch == null || index < 0) {
-            return null;
-        }
-        if (batch.getType(index) == OperationType.INDEX) {
-            batch.getSources().prefetchSource(batch.getSourceIndex(index));
-        }
-        return new StoredOperation(batch, index);
     }
 
     @Override

@@ -42,13 +42,13 @@ public final class StableHistory {
         this.nodeHeapBytes = nodeHeapBytes;
     }
 
-    /** Appends the next stable batch. One of generated ids takes no time per operation. */
+    /** Appends the next stable batch.  */
     public synchronized void addBatch(Batch batch) {
         int operationCount = batch.getOperationCount();
         if (batch.hasOnlyGeneratedIds()
                 && batch.isAppendOnly()
                 && batch.getRequestIds().size() == 1) {
-            addRequest(batch, 0, true);
+            addRequest(batch, 0, operationCount, true);
             liveDocumentCount += operationCount;
         } else {
             addOperations(batch);
@@ -72,17 +72,24 @@ public final class StableHistory {
                     - (batch.getPreviousSeqNo(index) >= 0 ? 1 : 0);
             if (index + 1 == batch.getOperationCount()
                     || !batch.getRequestId(index + 1).equals(batch.getRequestId(index))) {
-                addRequest(batch, requestStartIndex, hasGeneratedId);
+                addRequest(batch, requestStartIndex, index + 1, hasGeneratedId);
                 requestStartIndex = index + 1;
                 hasGeneratedId = false;
             }
         }
     }
 
-    private void addRequest(Batch batch, int startIndex, boolean hasGeneratedId) {
+    private void addRequest(Batch batch, int startIndex, int endIndex, boolean hasGeneratedId) {
+        int index = startIndex;
+        while (index < endIndex
+                && batch.hasGeneratedId(index)
+                && batch.getItemIndex(index) == index - startIndex
+                && batch.getVersion(index) == 1) {
+            index++;
+        }
         activeTable.putEntry(
                 IdKey.ofRequest(batch.getRequestId(startIndex)),
-                new DocumentVersion(batch.getSeqNo(startIndex), 0, 0, !hasGeneratedId));
+                new DocumentVersion(batch.getSeqNo(startIndex), batch.getTerm(), index - startIndex, !hasGeneratedId));
     }
 
     public @Nullable DocumentVersion findValue(IdKey key) throws IOException {
@@ -107,6 +114,9 @@ public final class StableHistory {
             return explicitVersion;
         }
         DocumentVersion request = findValue(IdKey.ofRequest(parsed.requestId()));
+        if (request != null && parsed.itemIndex() < request.version() && request.seqNo() > files.unreplayableSeqNo()) {
+            return new DocumentVersion(request.seqNo() + parsed.itemIndex(), request.term(), 1, false);
+        }
         Batch batch = request == null ? null : findCeilingBatch(request.seqNo());
         if (request == null || batch == null) {
             return null;

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A key with its value.
  *
- * @param value for a document, its newest operation. For a request, its first operation's sequence number, with {@code
- *     deleted} set if the request generated no id, so that only retries need the entry.
+ * @param value for a document, its newest operation. For a request, its first operation's sequence number and term,
+ *     with the count of its leading items that generated ids as {@code version}, and
+ *     {@code deleted} set if the request generated no id, so that only retries need the entry.
  */
 public record IdEntry(IdKey key, DocumentVersion value) {
     static IdEntry readFrom(WireReader reader) {

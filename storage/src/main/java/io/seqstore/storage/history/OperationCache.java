@@ -1,0 +1,66 @@
+package io.seqstore.storage.history;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.SourceBlocks;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.replication.port.StoredOperation;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps often-read operations of a node's copies, so that a get of a hot document decompresses no block. Thread-safe. */
+public final class OperationCache {
+    private static final int ENTRY_OVERHEAD_BYTES = 1280;
+
+    /** Within one history a sequence number identifies one operation, which only a compaction removes. */
+    private record Key(StableHistory history, long historyId, long compactedSeqNo, long seqNo) {}
+
+    private final Cache<Key, StoredOperation> operations;
+    private final Queue<SourceReader> idleReaders = new ConcurrentLinkedQueue<>();
+
+    public OperationCache(long heapBytes) {
+        operations = Caffeine.newBuilder()
+                .maximumWeight(heapBytes)
+                .executor(Runnable::run)
+                .<Key, StoredOperation>weigher((key, operation) ->
+                        ENTRY_OVERHEAD_BYTES + operation.batch().getEncodedLength())
+                .build();
+    }
+
+    /** Returns an operation whose source needs no further file access, or null if the slot holds none. */
+    public @Nullable StoredOperation findOperation(StableHistory history, long historyId, long seqNo)
+            throws IOException {
+        Key key = new Key(history, historyId, history.getFiles().compactedSeqNo(), seqNo);
+        StoredOperation cached = operations.getIfPresent(key);
+        if (cached != null) {
+            return cached;
+        }
+        Batch batch = history.findCeilingBatch(seqNo);
+        int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
+        if (batch == null || index < 0) {
+            return null;
+        }
+        if (batch.getType(index) == OperationType.DELETE) {
+            return new StoredOperation(batch, index);
+        }
+        SourceBlocks sources = batch.getSources();
+        if (sources.getRawBytes() / sources.getSourceCount() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
+            // A slice would compress so large a document again.
+            sources.prefetchSource(batch.getSourceIndex(index));
+            return new StoredOperation(batch, index);
+        }
+        SourceReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), SourceReader::new);
+        BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
+        builder.copyOperation(batch, index, reader);
+        idleReaders.add(reader);
+        StoredOperation operation = new StoredOperation(builder.build(), 0);
+        operations.put(key, operation);
+        return operation;
+    }
+}

@@ -90,6 +90,23 @@ class NodeTest {
     }
 
     @Test
+    void reportsNoFailureOfAnotherClientInAMergedRequest() {
+        IndexMetadata index = cluster.createIndex("conflicts", 1);
+        List<BulkResults> results = Futures.collectResults(
+                        IntStream.range(0, 500).boxed().toList(), value -> {
+                            BulkWrite bulk = new BulkWrite();
+                            addItem(bulk, index, WriteItem.of(WriteAction.CREATE, "key-" + value / 2, null), "{}");
+                            return node.getWriteService().executeBulk(bulk, InProcessCluster.TIMEOUT);
+                        })
+                .join();
+
+        assertThat(results)
+                .filteredOn(BulkResults::hasFailures)
+                .hasSize(250)
+                .allMatch(result -> result.getFailure(0).getStatus() == 409);
+    }
+
+    @Test
     void keepsTheOrderOfABulkThatNeedsSeveralShardRequests() {
         IndexMetadata index = cluster.createIndex("ordered", 1);
         BulkWrite bulk = new BulkWrite();

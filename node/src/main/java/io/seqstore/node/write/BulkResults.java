@@ -6,9 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.WriteOutcome;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -27,9 +25,13 @@ public final class BulkResults {
     }
 
     public boolean hasFailures() {
-        return !bulk.getFailures().isEmpty()
-                || getResponses().stream()
-                        .anyMatch(response -> response.results().hasFailures());
+        // A shard request may be merged with those of other clients, so its failures need not be this bulk's.
+        for (int itemIndex = 0; itemIndex < getItemCount(); itemIndex++) {
+            if (getOutcome(itemIndex) == WriteOutcome.FAILED) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the shards on which at least one item succeeded. */
@@ -80,16 +82,6 @@ public final class BulkResults {
     /** Writes the {@link GeneratedIds#ID_LENGTH} characters of the id that was generated for an item without one. */
     public void writeGeneratedId(int itemIndex, byte[] target, int offset) {
         GeneratedIds.writeId(getResponse(itemIndex).requestId(), getResultIndex(itemIndex), target, offset);
-    }
-
-    private List<ShardResponse> getResponses() {
-        List<ShardResponse> responses = new ArrayList<>();
-        for (ItemGroup first : bulk.getFirstGroups()) {
-            for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
-                responses.add(group.getResponse());
-            }
-        }
-        return responses;
     }
 
     private ItemGroup getGroup(int itemIndex) {

@@ -35,7 +35,10 @@ public final class Rebalancer {
     /** The load difference between two nodes, relative to the mean load, that does not justify copying data. */
     private static final double LOAD_TOLERANCE = 0.2;
 
-    /** A move needs a load difference of this many shard weights. Above 1, no move is reversed by the next round. */
+    /** The difference in primary load, relative to the busier node, that does not justify pausing a shard. */
+private static final double PRIMARY_LOAD_TOLERANCE = 0.25;
+
+/** A move needs a load difference of this many shard weights. Above 1, no move is reversed by the next round. */
     private static final double HYSTERESIS = 1.5;
 
     private static final class NodeLoad {
@@ -174,7 +177,7 @@ public final class Rebalancer {
                     .map(NodeMetadata::name)
                     .filter(target -> getLoad(target).handoffCount < MAX_HANDOFFS_PER_TARGET)
                     .min(Comparator.comparingDouble(target -> getLoad(target).primaryLoad))
-                    .filter(target -> getLoad(target).primaryLoad < load.primaryLoad - HYSTERESIS * weight)
+                    .filter(target -> getLoad(target).primaryLoad < load.primaryLoad - Math.max(PRIMARY_LOAD_TOLERANCE * load.primaryLoad, HYSTERESIS * weight))
                     .ifPresent(target -> {
                         commands.add(new Command.MovePrimary(shard.shardId(), target));
                         load.primaryLoad -= weight;

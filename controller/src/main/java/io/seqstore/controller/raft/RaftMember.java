@@ -1,5 +1,6 @@
 package io.seqstore.controller.raft;
 
+import org.apache.ratis.conf.RaftProperties;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
@@ -61,7 +62,7 @@ final class RaftMember implements AutoCloseable {
             Transport transport,
             RaftNode.Listener listener,
             LongSupplier witnessedIndex,
-            boolean truncateCorruptLog)
+            RaftProperties properties)
             throws IOException {
         this.options = options;
         this.witnessedIndex = witnessedIndex;
@@ -78,7 +79,7 @@ final class RaftMember implements AutoCloseable {
                 .setServerId(peerId)
                 .setGroup(RaftGroup.valueOf(GROUP_ID, isInitialVoter ? peers : List.of()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(options.createProperties(truncateCorruptLog))
+                .setProperties(properties)
                 .setParameters(parameters)
                 .setStateMachine(stateMachine)
                 .build();

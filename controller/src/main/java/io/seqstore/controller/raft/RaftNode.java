@@ -1,5 +1,6 @@
 package io.seqstore.controller.raft;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
@@ -49,7 +50,11 @@ public final class RaftNode implements AutoCloseable {
             Thread.ofPlatform().name("raft-request-", 0).daemon().factory());
     private final AtomicLong witnessedIndex = new AtomicLong(-1);
     private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
-    private final RaftOptions options;
+    
+/** The reset delay is random, so that the controllers do not all reopen Ratis at the same time. */
+private final ElectionBackoff electionBackoff = new ElectionBackoff(ThreadLocalRandom.current().nextLong(120_000, 300_000));
+
+private final RaftOptions options;
     private final Transport transport;
     private final Listener listener;
     private final DirectoryFingerprint fingerprint;
@@ -141,9 +146,9 @@ public final class RaftNode implements AutoCloseable {
                 tickCount = 0;
                 started.complete(null);
             }
-            if (current != null && current.hasFailed()) {
-                LOG.warn("the Raft server stopped and is reopened from [{}]", options.directory());
-                closeMember();
+            if (current != null && (current.hasFailed() || electionBackoff.observeTerm(current.getInfo().getCurrentTerm(), System.nanoTime() / 1_000_000))) {
+LOG.warn("reopening the Raft server: failed={} electionTimeoutMultiplier={}", current.hasFailed(), electionBackoff.getMultiplier());
+closeMember();
                 tickCount = 1;
             } else if (current != null) {
                 updateGate(current);
@@ -188,14 +193,14 @@ public final class RaftNode implements AutoCloseable {
     /** Falls back to the readable prefix of the log, then to an empty directory. Both make the controller untrusted. */
     private RaftMember openMember() throws IOException {
         try {
-            return new RaftMember(options, transport, listener, witnessedIndex::get, false);
+            return createMember( false);
         } catch (IOException | RuntimeException e) {
             LOG.warn(
                     "cannot read controller directory [{}], truncating its log: {}", options.directory(), e.toString());
             fingerprint.invalidateFingerprint();
         }
         try {
-            return new RaftMember(options, transport, listener, witnessedIndex::get, true);
+            return createMember( true);
         } catch (IOException | RuntimeException e) {
             if (options.initialVoters().size() == 1) {
                 throw e;
@@ -203,11 +208,14 @@ public final class RaftNode implements AutoCloseable {
             Path corruptDirectory = Path.of(options.directory() + ".corrupt-" + System.currentTimeMillis());
             LOG.warn("moving the corrupt controller directory to [{}]: {}", corruptDirectory, e.toString());
             Files.move(options.directory(), corruptDirectory);
-            return new RaftMember(options, transport, listener, witnessedIndex::get, false);
+            return createMember( false);
         }
     }
 
-    private void closeMember() {
+    private RaftMember createMember(boolean truncateCorruptLog) throws IOException {
+return new RaftMember(options, transport, listener, witnessedIndex::get, options.createProperties(electionBackoff.getMultiplier(), truncateCorruptLog)); }
+
+private void closeMember() {
         try (RaftMember _ = member) {
             member = null;
         } catch (IOException e) {

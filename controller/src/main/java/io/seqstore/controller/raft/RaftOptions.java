@@ -27,12 +27,12 @@ public record RaftOptions(
     public static final int MAX_ENTRY_BYTES = 4 << 20;
     public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
 
-    RaftProperties createProperties(boolean truncateCorruptLog) {
+    RaftProperties createProperties(int electionTimeoutMultiplier, boolean truncateCorruptLog) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(500));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ofMillis(800));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(500L * electionTimeoutMultiplier));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ofMillis(800L * electionTimeoutMultiplier));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, ofMillis(50));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, ofMillis(initialVoters.size() == 1 ? 60 : 300));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, ofMillis(50));

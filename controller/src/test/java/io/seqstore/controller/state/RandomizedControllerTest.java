@@ -19,9 +19,9 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
 class RandomizedControllerTest {
-    private static final int NODE_COUNT = 7;
+    private static final int CLUSTER_SIZE = 7;
 
-    private final ModelCluster cluster = new ModelCluster(NODE_COUNT, 3);
+    private final ModelCluster cluster = new ModelCluster(CLUSTER_SIZE, 3);
     private byte[] snapshot = encodeSnapshot(cluster.getStateMachine());
 
     @RepeatedTest(40)
@@ -42,8 +42,8 @@ class RandomizedControllerTest {
     }
 
     private void applyRandomEvent(Random random) {
-        String node = "n" + random.nextInt(NODE_COUNT);
-        String otherNode = "n" + random.nextInt(NODE_COUNT);
+        String node = "n" + random.nextInt(CLUSTER_SIZE);
+        String otherNode = "n" + random.nextInt(CLUSTER_SIZE);
         ShardMetadata shard = cluster.getMetadata().getShard(new ShardId(1, random.nextInt(6)));
         switch (random.nextInt(12)) {
             case 0, 1 -> cluster.setNodeState(NodeState.values()[random.nextInt(3)], List.of(node, otherNode));

@@ -1,0 +1,56 @@
+package io.seqstore.controller.server;
+
+import org.junit.jupiter.api.BeforeEach;
+import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.ControllerStateMachine;
+import io.seqstore.common.Endpoint;
+import io.seqstore.controller.protocol.Heartbeat;
+import java.util.List;
+import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.common.metadata.NodeMetadata;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class FailureDetectorTest {
+    private final FailureDetector detector = new FailureDetector(1_500);
+    private final ControllerStateMachine state = new ControllerStateMachine();
+
+    @BeforeEach
+    void registerNodes() {
+        for (String name : List.of("a", "b", "c")) {
+            var descriptor = new NodeDescriptor(name, "rack", name, new Endpoint(name, 1), new Endpoint(name, 2), false, true);
+            state.applyCommands(1, List.of(new Command.RegisterNode(descriptor, 0, 1, "disk", 0)));
+        }
+        advanceTime(1_000, "a", "b", "c");
+    }
+
+    @Test
+    void silentNodeIsAbsentAfterTheTimeoutAndLiveAfterAHeartbeat() {
+        assertThat(advanceTime(1_500, "a", "b")).isEmpty();
+        assertThat(advanceTime(100, "a", "b")).containsExactly("c");
+        assertThat(advanceTime(100, "a", "b", "c")).isEmpty();
+    }
+
+    @Test
+    void closedConnectionNeedsNoTimeout() {
+        detector.recordDisconnection(state.getMetadata().getNode("c"));
+        assertThat(advanceTime(100, "a", "b")).containsExactly("c");
+    }
+
+    @Test
+    void silenceOfAMajorityIsToleratedLonger() {
+        assertThat(advanceTime(6_000, "a")).isEmpty();
+        assertThat(advanceTime(100, "a")).containsExactly("b", "c");
+    }
+
+    /** Sends heartbeats from {@code senders} at every tick, and returns the absent nodes. */
+    private List<String> advanceTime(long millis, String... senders) {
+        for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += FailureDetector.TICK_MILLIS) {
+            detector.advanceTick();
+            for (String name : senders) {
+                detector.recordHeartbeat(name, new Heartbeat(state.getMetadata().getNode(name).incarnation(), false, 0, -1));
+            }
+            state.applyCommands(1, detector.computeStateChanges(state.getMetadata()));
+        }
+        return state.getMetadata().getNodes().stream().filter(node -> !node.isReachable()).map(NodeMetadata::name).toList();
+    }
+}

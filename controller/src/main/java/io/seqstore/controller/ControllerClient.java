@@ -21,6 +21,7 @@ import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
 import io.seqstore.controller.client.ShardRequestBatcher;
 import io.seqstore.controller.client.UsageSampler;
+import io.seqstore.controller.client.VersionReader;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
@@ -73,6 +74,7 @@ public final class ControllerClient implements AutoCloseable {
     private final MetadataSubscription subscription;
     private final ShardRequestBatcher shardRequests;
     private final UsageSampler usageSampler;
+    private final VersionReader versionReader;
     private volatile LongSupplier durableLogPosition = () -> 0;
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile long incarnation;
@@ -91,6 +93,7 @@ public final class ControllerClient implements AutoCloseable {
                 ControllerSettings.getControllers(settings, transport),
                 dataDirectory.resolve("cluster.witness"));
         shardRequests = new ShardRequestBatcher(leaderRequests, executor);
+        versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
         usageSampler = new UsageSampler(dataDirectory);
     }
 
@@ -167,9 +170,9 @@ public final class ControllerClient implements AutoCloseable {
         return subscription.waitUntil(condition).orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** Returns metadata that contains every change committed before this call, or fails with status 503 after 5 s. */
+    /** Returns metadata that contains every change committed before this call, or fails with status 503. */
     public CompletableFuture<ClusterMetadata> fetchLatestMetadata() {
-        return commitCommand(new Command.Tick(), FETCH_TIMEOUT).thenApply(Committed::metadata);
+        return versionReader.readVersion().thenCompose(version -> waitForVersion(version, FETCH_TIMEOUT));
     }
 
     /** Sends {@code request} until it is committed or a newer one for its shard replaces it. */
@@ -272,18 +275,24 @@ public final class ControllerClient implements AutoCloseable {
             if (result.failure() != null) {
                 throw result.failure();
             }
-            return waitForMetadata(metadata -> metadata.getVersion() >= version, timeout)
-                    .handle((metadata, failure) -> {
-                        if (failure != null) {
-                            throw new StoreException(
-                                    503,
-                                    "master_not_discovered_exception",
-                                    "metadata version=" + version + " was committed but not received",
-                                    failure);
-                        }
-                        return new Committed(result.value(), metadata);
-                    });
+            return waitForVersion(version, timeout).thenApply(metadata -> new Committed(result.value(), metadata));
         });
+    }
+
+    /** Runs on the executor, so listeners have seen any version that is already present. */
+    private CompletableFuture<ClusterMetadata> waitForVersion(long version, Duration timeout) {
+        ClusterMetadata present = getMetadata();
+        if (present.getVersion() >= version) {
+            return CompletableFuture.completedFuture(present);
+        }
+        return waitForMetadata(metadata -> metadata.getVersion() >= version, timeout)
+                .exceptionally(failure -> {
+                    throw new StoreException(
+                            503,
+                            "master_not_discovered_exception",
+                            "metadata version=" + version + " was committed but not received",
+                            failure);
+                });
     }
 
     private MetadataChange applySingleNodeDefaults(MetadataChange change) {

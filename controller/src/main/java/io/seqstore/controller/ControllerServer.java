@@ -91,6 +91,7 @@ public final class ControllerServer implements AutoCloseable {
         server.registerHandler(MessageTypes.POLL_METADATA, server.publisher::handlePoll);
         server.registerHandler(MessageTypes.SUBMIT_COMMANDS, server::handleCommands);
         server.registerHandler(MessageTypes.CHANGE_VOTERS, server::handleVoterChange);
+        server.registerHandler(MessageTypes.READ_VERSION, server::handleVersionRead);
         transport.addDisconnectListener(server::probeDisconnectedNode);
         ControlThreads.scheduleRepeated(server.executor, FailureDetector.TICK_MILLIS, server::runTick);
         transport.registerHandler(MessageTypes.REPORT_USAGE, server::handleUsage);
@@ -154,6 +155,12 @@ public final class ControllerServer implements AutoCloseable {
             proposeCommands(failureDetector.collectLogPositions());
         }
         message.respondWhenComplete(commandQueue.submitCommands(commands));
+    }
+
+    private void handleVersionRead(InboundMessage message) {
+        requireLeadership();
+        WireWriter response = new WireWriter(10).writeVarLong(state.metadata().getVersion());
+        message.respondWhenComplete(raft.confirmLeadership(leaderTerm).thenApply(ignored -> response));
     }
 
     private void handleVoterChange(InboundMessage message) {

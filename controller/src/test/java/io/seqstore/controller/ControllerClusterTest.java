@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +124,20 @@ class ControllerClusterTest {
         awaitTrusted("a");
         cluster.killMembers("b");
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+    }
+
+    @Test
+    void latestMetadataIsCurrentAndNeedsAQuorum() {
+        String leader = cluster.findLeader();
+        List<String> followers = cluster.findFollowers();
+        for (int round = 0; round < 20; round++) {
+            long version = putEntry("counter", String.valueOf(round)).getVersion();
+            assertThat(cluster.getClient("c").fetchLatestMetadata().join().getVersion())
+                    .isGreaterThanOrEqualTo(version);
+        }
+        cluster.killMembers(followers.toArray(String[]::new));
+        assertThatThrownBy(() -> cluster.getClient(leader).fetchLatestMetadata().get(1, TimeUnit.SECONDS))
+                .isInstanceOf(TimeoutException.class);
     }
 
     @Test

@@ -36,9 +36,9 @@ public final class Rebalancer {
     private static final double LOAD_TOLERANCE = 0.2;
 
     /** The difference in primary load, relative to the busier node, that does not justify pausing a shard. */
-private static final double PRIMARY_LOAD_TOLERANCE = 0.25;
+    private static final double PRIMARY_LOAD_TOLERANCE = 0.25;
 
-/** A move needs a load difference of this many shard weights. Above 1, no move is reversed by the next round. */
+    /** A move needs a load difference of this many shard weights. Above 1, no move is reversed by the next round. */
     private static final double HYSTERESIS = 1.5;
 
     private static final class NodeLoad {
@@ -177,7 +177,9 @@ private static final double PRIMARY_LOAD_TOLERANCE = 0.25;
                     .map(NodeMetadata::name)
                     .filter(target -> getLoad(target).handoffCount < MAX_HANDOFFS_PER_TARGET)
                     .min(Comparator.comparingDouble(target -> getLoad(target).primaryLoad))
-                    .filter(target -> getLoad(target).primaryLoad < load.primaryLoad - Math.max(PRIMARY_LOAD_TOLERANCE * load.primaryLoad, HYSTERESIS * weight))
+                    .filter(target -> getLoad(target).primaryLoad
+                            < load.primaryLoad
+                                    - Math.max(PRIMARY_LOAD_TOLERANCE * load.primaryLoad, HYSTERESIS * weight))
                     .ifPresent(target -> {
                         commands.add(new Command.MovePrimary(shard.shardId(), target));
                         load.primaryLoad -= weight;

@@ -2,6 +2,7 @@ package io.seqstore.controller.raft;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+
 /**
  * Scales the election timeout. Short timeouts replace a silent leader quickly, but when an fsync takes longer than the
  * timeout, every election expires before its votes are durable. Not thread-safe.

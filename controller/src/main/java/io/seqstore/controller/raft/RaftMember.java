@@ -1,6 +1,5 @@
 package io.seqstore.controller.raft;
 
-import org.apache.ratis.conf.RaftProperties;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
@@ -18,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;

@@ -1,6 +1,5 @@
 package io.seqstore.controller.raft;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
@@ -18,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -50,11 +51,12 @@ public final class RaftNode implements AutoCloseable {
             Thread.ofPlatform().name("raft-request-", 0).daemon().factory());
     private final AtomicLong witnessedIndex = new AtomicLong(-1);
     private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
-    
-/** The reset delay is random, so that the controllers do not all reopen Ratis at the same time. */
-private final ElectionBackoff electionBackoff = new ElectionBackoff(ThreadLocalRandom.current().nextLong(120_000, 300_000));
 
-private final RaftOptions options;
+    /** The reset delay is random, so that the controllers do not all reopen Ratis at the same time. */
+    private final ElectionBackoff electionBackoff =
+            new ElectionBackoff(ThreadLocalRandom.current().nextLong(120_000, 300_000));
+
+    private final RaftOptions options;
     private final Transport transport;
     private final Listener listener;
     private final DirectoryFingerprint fingerprint;
@@ -113,6 +115,25 @@ private final RaftOptions options;
                         reply -> new WireReader(reply.getMessage().getContent().toByteArray()));
     }
 
+    /** Completes once a majority is still in {@code term}, so that no later leader existed at the time of this call. */
+    public CompletableFuture<?> confirmLeadership(long term) {
+        List<ControllerAddress> otherVoters = getMember().getOtherVoters();
+        AtomicInteger missingCount = new AtomicInteger((otherVoters.size() + 1) / 2);
+        CompletableFuture<Long> confirmed =
+                otherVoters.isEmpty() ? CompletableFuture.completedFuture(term) : new CompletableFuture<>();
+        VoterStatus.requestAll(transport, otherVoters, (voterName, status) -> {
+                    if (status.term() == term && status.trusted() && missingCount.decrementAndGet() == 0) {
+                        confirmed.complete(term);
+                    }
+                })
+                .whenComplete((ignored, failure) -> {
+                    if (missingCount.get() > 0) {
+                        confirmed.completeExceptionally(createUnavailableError("no majority confirmed term=" + term));
+                    }
+                });
+        return confirmed;
+    }
+
     public CompletableFuture<?> setVoters(List<ControllerAddress> voters) {
         return callMember(current -> current.setVoters(voters));
     }
@@ -146,9 +167,15 @@ private final RaftOptions options;
                 tickCount = 0;
                 started.complete(null);
             }
-            if (current != null && (current.hasFailed() || electionBackoff.observeTerm(current.getInfo().getCurrentTerm(), System.nanoTime() / 1_000_000))) {
-LOG.warn("reopening the Raft server: failed={} electionTimeoutMultiplier={}", current.hasFailed(), electionBackoff.getMultiplier());
-closeMember();
+            if (current != null
+                    && (current.hasFailed()
+                            || electionBackoff.observeTerm(
+                                    current.getInfo().getCurrentTerm(), System.nanoTime() / 1_000_000))) {
+                LOG.warn(
+                        "reopening the Raft server: failed={} electionTimeoutMultiplier={}",
+                        current.hasFailed(),
+                        electionBackoff.getMultiplier());
+                closeMember();
                 tickCount = 1;
             } else if (current != null) {
                 updateGate(current);
@@ -193,14 +220,14 @@ closeMember();
     /** Falls back to the readable prefix of the log, then to an empty directory. Both make the controller untrusted. */
     private RaftMember openMember() throws IOException {
         try {
-            return createMember( false);
+            return createMember(false);
         } catch (IOException | RuntimeException e) {
             LOG.warn(
                     "cannot read controller directory [{}], truncating its log: {}", options.directory(), e.toString());
             fingerprint.invalidateFingerprint();
         }
         try {
-            return createMember( true);
+            return createMember(true);
         } catch (IOException | RuntimeException e) {
             if (options.initialVoters().size() == 1) {
                 throw e;
@@ -208,14 +235,20 @@ closeMember();
             Path corruptDirectory = Path.of(options.directory() + ".corrupt-" + System.currentTimeMillis());
             LOG.warn("moving the corrupt controller directory to [{}]: {}", corruptDirectory, e.toString());
             Files.move(options.directory(), corruptDirectory);
-            return createMember( false);
+            return createMember(false);
         }
     }
 
     private RaftMember createMember(boolean truncateCorruptLog) throws IOException {
-return new RaftMember(options, transport, listener, witnessedIndex::get, options.createProperties(electionBackoff.getMultiplier(), truncateCorruptLog)); }
+        return new RaftMember(
+                options,
+                transport,
+                listener,
+                witnessedIndex::get,
+                options.createProperties(electionBackoff.getMultiplier(), truncateCorruptLog));
+    }
 
-private void closeMember() {
+    private void closeMember() {
         try (RaftMember _ = member) {
             member = null;
         } catch (IOException e) {

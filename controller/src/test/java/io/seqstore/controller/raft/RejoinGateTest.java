@@ -1,10 +1,12 @@
 package io.seqstore.controller.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RejoinGateTest {
     private static final TermIndex NEWEST_ENTRY = TermIndex.valueOf(7, 90);
 

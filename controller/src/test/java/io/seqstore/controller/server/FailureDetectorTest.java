@@ -1,15 +1,17 @@
 package io.seqstore.controller.server;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.seqstore.controller.state.Command;
-import io.seqstore.controller.state.ControllerStateMachine;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.seqstore.common.Endpoint;
-import io.seqstore.controller.protocol.Heartbeat;
-import java.util.List;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.controller.protocol.Heartbeat;
+import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.ControllerStateMachine;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class FailureDetectorTest {
     private final FailureDetector detector = new FailureDetector(1_500);
     private final ControllerStateMachine state = new ControllerStateMachine();
@@ -17,7 +19,8 @@ class FailureDetectorTest {
     @BeforeEach
     void registerNodes() {
         for (String name : List.of("a", "b", "c")) {
-            var descriptor = new NodeDescriptor(name, "rack", name, new Endpoint(name, 1), new Endpoint(name, 2), false, true);
+            var descriptor =
+                    new NodeDescriptor(name, "rack", name, new Endpoint(name, 1), new Endpoint(name, 2), false, true);
             state.applyCommands(1, List.of(new Command.RegisterNode(descriptor, 0, 1, "disk", 0)));
         }
         advanceTime(1_000, "a", "b", "c");
@@ -47,10 +50,14 @@ class FailureDetectorTest {
         for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += FailureDetector.TICK_MILLIS) {
             detector.advanceTick();
             for (String name : senders) {
-                detector.recordHeartbeat(name, new Heartbeat(state.getMetadata().getNode(name).incarnation(), false, 0, -1));
+                detector.recordHeartbeat(
+                        name, new Heartbeat(state.getMetadata().getNode(name).incarnation(), false, 0, -1));
             }
             state.applyCommands(1, detector.computeStateChanges(state.getMetadata()));
         }
-        return state.getMetadata().getNodes().stream().filter(node -> !node.isReachable()).map(NodeMetadata::name).toList();
+        return state.getMetadata().getNodes().stream()
+                .filter(node -> !node.isReachable())
+                .map(NodeMetadata::name)
+                .toList();
     }
 }

@@ -19,7 +19,6 @@
 #network.publish_host: host-1
 #http.port: 9200
 #transport.port: 9300
-#security.enabled: true
 #security.directory: /etc/seqstore/security
 
 # Snapshot repositories must be under this directory, which all nodes share; see docs/backup.md.

@@ -44,6 +44,8 @@ final class LogFileReader {
     private final IngestProgress progress;
     private long lineNumber;
     private boolean foundContent;
+    private long jsonLineCount;
+    private long textLineCount;
 
     LogFileReader(
             InputStream input, String fileName, Charset defaultCharset, LineFormat format, IngestProgress progress)
@@ -82,6 +84,11 @@ final class LogFileReader {
                 return new SourceLine(location, json);
             }
         }
+        if (jsonLineCount > 0 && textLineCount > 0) {
+            progress.printNotice(
+                    fileName,
+                    textLineCount + " lines are not JSON objects and become plain text; --format ndjson rejects them");
+        }
         return null;
     }
 
@@ -99,6 +106,7 @@ final class LogFileReader {
         if (format == LineFormat.NDJSON || (format == LineFormat.AUTO && stripped.startsWith("{"))) {
             String syntaxError = findSyntaxError(stripped);
             if (syntaxError == null) {
+                jsonLineCount++;
                 return stripped;
             }
             if (format == LineFormat.NDJSON) {
@@ -107,6 +115,7 @@ final class LogFileReader {
             }
             progress.printNotice(location, "stored as plain text, because it is invalid JSON: " + syntaxError);
         }
+        textLineCount++;
         ObjectNode document = Json.MAPPER
                 .createObjectNode()
                 .put("@timestamp", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())

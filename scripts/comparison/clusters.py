@@ -75,6 +75,13 @@ class Cluster(abc.ABC):
     def get_health(self, index: int) -> Any:
         return self.get_json(index, "/_cluster/health")
 
+    def get_metrics(self, index: int) -> dict[str, float]:
+        with urllib.request.urlopen(self.get_url(index) + "/metrics", timeout=60) as response:
+            return {
+                name: float(value)
+                for name, value in re.findall(r"^seqstore_(\w+) (\S+)", response.read().decode(), re.MULTILINE)
+            }
+
     def find_leader(self) -> int:
         return int(self.get_json(0, "/_cat/master?format=json")[0]["node"].removeprefix("node-"))
 
@@ -100,7 +107,9 @@ class Cluster(abc.ABC):
             self.launch_node(index)
         for index in NODE_INDEXES:
             self.wait_for_http(index)
-        wait_until(lambda: all(self.get_health(index)["number_of_data_nodes"] == 3 for index in NODE_INDEXES), "3 nodes")
+        wait_until(
+            lambda: all(self.get_health(index)["number_of_data_nodes"] == 3 for index in NODE_INDEXES), "3 nodes"
+        )
 
     def kill_nodes(self) -> None:
         for process in self.processes.values():
@@ -118,7 +127,13 @@ class SeqstoreCluster(Cluster):
             "cluster.controllers": controllers,
         }
         java_options = f"SEQSTORE_JAVA_OPTS=-Xmx{self.resources.heap} {os.environ.get('SERVER_JAVA_OPTS', '')}"
-        return ["env", java_options, str(SEQSTORE), "server", *(f"--setting={key}={value}" for key, value in settings.items())]
+        return [
+            "env",
+            java_options,
+            str(SEQSTORE),
+            "server",
+            *(f"--setting={key}={value}" for key, value in settings.items()),
+        ]
 
 
 class OpenSearchCluster(Cluster):
@@ -133,11 +148,15 @@ class OpenSearchCluster(Cluster):
         if not (node_directory / "bin").exists():
             shutil.copytree(prefix / "libexec" / "opensearch", node_directory, dirs_exist_ok=True)
             (node_directory / "plugins").mkdir(exist_ok=True)
-        settings = self.get_common_settings(index) | self.node_settings | {
-            "discovery.seed_hosts": ",".join(f"127.0.0.1:{self.get_transport_port(peer)}" for peer in NODE_INDEXES),
-            "cluster.initial_cluster_manager_nodes": ",".join(f"node-{peer}" for peer in NODE_INDEXES),
-            "cluster.routing.allocation.disk.threshold_enabled": "false",
-        }
+        settings = (
+            self.get_common_settings(index)
+            | self.node_settings
+            | {
+                "discovery.seed_hosts": ",".join(f"127.0.0.1:{self.get_transport_port(peer)}" for peer in NODE_INDEXES),
+                "cluster.initial_cluster_manager_nodes": ",".join(f"node-{peer}" for peer in NODE_INDEXES),
+                "cluster.routing.allocation.disk.threshold_enabled": "false",
+            }
+        )
         command = [
             "env",
             f"OPENSEARCH_HOME={node_directory}",

@@ -54,7 +54,11 @@ class Run:
 
     def get_p99_values(self, start_time: float, end_time: float) -> list[float]:
         """Return the p99 of each second of the timeline that ends in the interval."""
-        return [float(row["p99_ms"]) for row in self.read_timeline() if start_time < int(row["epoch_millis"]) / 1000 <= end_time]
+        return [
+            float(row["p99_ms"])
+            for row in self.read_timeline()
+            if start_time < int(row["epoch_millis"]) / 1000 <= end_time
+        ]
 
 
 def wait_for_report(bench: subprocess.Popen[str]) -> Report:
@@ -74,7 +78,9 @@ def measure_peak_rate(run: Run) -> int:
 
 def measure_relative_load(fraction_of_peak: float, writer_count: int, run: Run) -> Report:
     peak_rate = measure_peak_rate(run)
-    return measure_load(f"--rate={fraction_of_peak * peak_rate} --writers={writer_count}", run) | {"peak_rate": peak_rate}
+    return measure_load(f"--rate={fraction_of_peak * peak_rate} --writers={writer_count}", run) | {
+        "peak_rate": peak_rate
+    }
 
 
 def measure_stall(fault: signal.Signals, victim_is_leader: bool, run: Run) -> Report:
@@ -93,11 +99,16 @@ def measure_catch_up(run: Run) -> Report:
     leader = cluster.find_leader()
     victim = (leader + 1) % 3
     duration_seconds = 10 + MISSED_OPERATION_COUNT // NODE_DOCUMENTS_PER_SECOND + 2 * run.duration_seconds
-    bench = run.start_recorded_bench(f"--rate={NODE_DOCUMENTS_PER_SECOND} --shards=45 --duration={duration_seconds}", victim, 10)
+    bench = run.start_recorded_bench(
+        f"--rate={NODE_DOCUMENTS_PER_SECOND} --shards=45 --duration={duration_seconds}", victim, 10
+    )
     kill_time, kill_row = time.time(), len(run.read_timeline())
     cluster.processes[victim].kill()
     cluster.processes[victim].wait()
-    wait_until(lambda: sum(int(row["documents"]) for row in run.read_timeline()[kill_row:]) >= MISSED_OPERATION_COUNT, "the missed operations")
+    wait_until(
+        lambda: sum(int(row["documents"]) for row in run.read_timeline()[kill_row:]) >= MISSED_OPERATION_COUNT,
+        "the missed operations",
+    )
 
     launch_time = time.time()
     cluster.launch_node(victim)
@@ -108,7 +119,11 @@ def measure_catch_up(run: Run) -> Report:
     count_path = f"/bench-*/_count?q=message:failed&preference=_only_nodes:node-{victim}"
     wait_until(lambda: cluster.get_json(victim, count_path)["count"], "a search on the restarted node")
     search_time = time.time()
-    recoveries = [row for row in cluster.get_json(leader, "/_cat/recovery?format=json&bytes=b") if row["target_node"] == f"node-{victim}"]
+    recoveries = [
+        row
+        for row in cluster.get_json(leader, "/_cat/recovery?format=json&bytes=b")
+        if row["target_node"] == f"node-{victim}"
+    ]
 
     report = wait_for_report(bench)
     report.pop("cpu_micros_per_document", None)
@@ -136,12 +151,53 @@ def measure_restart(run: Run) -> Report:
     return {"start_seconds": round(time.monotonic() - launch_time, 2), "idle_resident_mib": resident_mebibytes}
 
 
+def time_crash_recovery(cluster: Cluster, victim: int) -> float:
+    """Kill victim for 5 s, and return the seconds from its launch until every copy is in sync."""
+    cluster.processes[victim].kill()
+    time.sleep(5)
+    launch_time = time.monotonic()
+    cluster.launch_node(victim)
+    wait_until(lambda: cluster.get_health((victim + 1) % 3)["status"] == "green", "green health")
+    return round(time.monotonic() - launch_time, 2)
+
+
+def measure_soak(run: Run) -> Report:
+    """For 30 durations, fill one shard at 12,000 documents/s and overwrite another. Crash a node early and late."""
+    cluster = run.cluster
+    options = f"--shards=1 --shared-cluster --warmup=0 --duration={30 * run.duration_seconds}"
+    ingest = run.start_recorded_bench(f"{options} --rate=12000 --index=appended", 2, 1)
+    overwrite = run.start_bench(f"{options} --rate=3000 --index=overwritten --workload=overwrite --keys=100000", 2)
+    start_time = time.monotonic()
+    samples, recovery_seconds = [], []
+    for period in range(1, 30):
+        readings = [cluster.get_metrics(0)]
+        while time.monotonic() < start_time + period * run.duration_seconds:
+            time.sleep(1)
+            readings.append(cluster.get_metrics(0))
+        samples.append(
+            {
+                "min_heap_mib": round(min(reading["heap_used_bytes"] for reading in readings) / 2**20),
+                "max_backlog": round(max(reading["indexing_backlog_operations"] for reading in readings)),
+                "max_history_mib": round(max(reading["retained_history_bytes"] for reading in readings) / 2**20),
+            }
+        )
+        if period in (1, 29):
+            recovery_seconds.append(time_crash_recovery(cluster, 2))
+    return wait_for_report(ingest) | {
+        "overwrite": wait_for_report(overwrite),
+        "samples": samples,
+        "small_shard_recovery_seconds": recovery_seconds[0],
+        "large_shard_recovery_seconds": recovery_seconds[1],
+    }
+
+
 @dataclasses.dataclass(frozen=True)
 class Scenario:
     measure: Callable[[Run], Report]
     # Dotted paths into the report.
     metrics: tuple[str, ...]
     heap: str | None = None
+    seqstore_only: bool = False
 
 
 def define_load(options: str, *metrics: str) -> Scenario:
@@ -178,14 +234,25 @@ SCENARIOS: dict[str, Scenario] = {
     "get": define_load("--workload=get --writers=64", "documents_per_second"),
     "fixed-rate": define_load("--rate=14000 --searches-per-second=24", "latency_ms.p99", *SEARCH_METRICS),
     "70-percent": Scenario(partial(measure_relative_load, 0.7, 128), ("latency_ms.p99",)),
-    "overload": Scenario(partial(measure_relative_load, 5, 2000), ("documents_per_second", "peak_rate", "failed_documents")),
+    "overload": Scenario(
+        partial(measure_relative_load, 5, 2000), ("documents_per_second", "peak_rate", "failed_documents")
+    ),
     "sigterm": Scenario(partial(measure_stall, signal.SIGTERM, False), STALL_METRICS),
     "sigterm-leader": Scenario(partial(measure_stall, signal.SIGTERM, True), STALL_METRICS),
     "kill": Scenario(partial(measure_stall, signal.SIGKILL, False), STALL_METRICS),
     "kill-leader": Scenario(partial(measure_stall, signal.SIGKILL, True), STALL_METRICS),
     "pause": Scenario(partial(measure_stall, signal.SIGSTOP, False), STALL_METRICS),
     "pause-leader": Scenario(partial(measure_stall, signal.SIGSTOP, True), STALL_METRICS),
-    "catch-up": Scenario(measure_catch_up, ("join_to_in_sync_seconds", "join_to_search_ready_seconds", "file_bytes", "steady_p99_ms", "catch_up_p99_ms")),
+    "catch-up": Scenario(
+        measure_catch_up,
+        ("join_to_in_sync_seconds", "join_to_search_ready_seconds", "file_bytes", "steady_p99_ms", "catch_up_p99_ms"),
+    ),
+    "soak": Scenario(
+        measure_soak,
+        ("documents_per_second", "small_shard_recovery_seconds", "large_shard_recovery_seconds"),
+        heap="1g",
+        seqstore_only=True,
+    ),
     # A small heap, because OpenSearch makes its whole heap resident.
     "restart": Scenario(measure_restart, ("start_seconds", "idle_resident_mib"), heap="512m"),
 }

@@ -23,7 +23,11 @@ def format_values(values: list[float]) -> str:
     if not values:
         return ""
     median = format_number(statistics.median(values))
-    return median if min(values) == max(values) else f"{median} ({format_number(min(values))}–{format_number(max(values))})"
+    return (
+        median
+        if min(values) == max(values)
+        else f"{median} ({format_number(min(values))}–{format_number(max(values))})"
+    )
 
 
 def format_table(reports: list[Report]) -> str:
@@ -33,7 +37,11 @@ def format_table(reports: list[Report]) -> str:
         for metric in scenario.metrics:
             cells = []
             for system in systems:
-                values = [get_metric(report, metric) for report in reports if (report["scenario"], report["system"]) == (name, system)]
+                values = [
+                    get_metric(report, metric)
+                    for report in reports
+                    if (report["scenario"], report["system"]) == (name, system)
+                ]
                 cells.append(format_values([value for value in values if value is not None]))
             if any(cells):
                 rows.append([name, metric, *cells])

@@ -84,6 +84,13 @@ final class RatisStateMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(toMessage(reply));
     }
 
+    /** Configuration entries count too, because a node may have witnessed the index of one through a snapshot. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        super.notifyTermIndexUpdated(term, index);
+        publishState(index, null);
+    }
+
     @Override
     public long takeSnapshot() throws IOException {
         TermIndex lastApplied = getLastAppliedTermIndex();

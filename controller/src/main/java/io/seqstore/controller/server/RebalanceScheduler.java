@@ -1,9 +1,12 @@
 package io.seqstore.controller.server;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.state.Command;
@@ -12,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Turns usage reports into disk states and smoothed write rates, and decides when to plan. Not thread-safe. */
 public final class RebalanceScheduler {
@@ -27,6 +31,7 @@ public final class RebalanceScheduler {
     private final Duration rebalanceDelay;
     private final Map<String, NodeUsage> usageByNode = new HashMap<>();
     private final Map<ShardId, Double> writeRates = new HashMap<>();
+    private final Map<String, Long> lastFaultMillisByNode = new HashMap<>();
     private long plannedVersion;
     private long roundCount;
 
@@ -38,6 +43,23 @@ public final class RebalanceScheduler {
 
     public void recordUsage(String nodeName, NodeUsage usage) {
         usageByNode.put(nodeName, usage);
+    }
+
+    /** A node that resigns a primary or has a copy removed is slow or partly cut off, and gets no more work for now. */
+    public void recordChanges(ClusterMetadata previous, MetadataDelta delta, long nowMillis) {
+        for (ShardMetadata shard : delta.changedShards()) {
+            ShardMetadata before = Objects.requireNonNullElse(previous.findShard(shard.shardId()), shard);
+            for (AssignedCopy copy : before.assignedCopies()) {
+                boolean removed =
+                        before.findInSyncCopy(copy.nodeName()) != null && shard.findInSyncCopy(copy.nodeName()) == null;
+                boolean deposed = copy.nodeName().equals(before.primaryNode())
+                        && before.handoffNode() == null
+                        && shard.primaryTerm() > before.primaryTerm();
+                if (!copy.retiring() && (removed || deposed)) {
+                    lastFaultMillisByNode.put(copy.nodeName(), nowMillis);
+                }
+            }
+        }
     }
 
     /** Called every {@link #INTERVAL_MILLIS} on the leader. */
@@ -57,13 +79,14 @@ public final class RebalanceScheduler {
         }
         if (++roundCount % ROUNDS_PER_IDLE_PLAN == 0 || metadata.getVersion() != plannedVersion) {
             plannedVersion = metadata.getVersion();
-            commands.addAll(Rebalancer.planMoves(
-                    metadata,
-                    writeRates,
-                    node -> !rebalanceDelay.isNegative()
-                            && Math.abs(nowMillis - node.stateSinceMillis()) >= rebalanceDelay.toMillis()));
+            commands.addAll(Rebalancer.planMoves(metadata, writeRates, node -> isStable(node, nowMillis)));
         }
         return commands;
+    }
+
+    private boolean isStable(NodeMetadata node, long nowMillis) {
+        long changedAtMillis = Math.max(node.stateSinceMillis(), lastFaultMillisByNode.getOrDefault(node.name(), 0L));
+        return !rebalanceDelay.isNegative() && Math.abs(nowMillis - changedAtMillis) >= rebalanceDelay.toMillis();
     }
 
     private DiskState classifyDisk(NodeUsage usage) {

@@ -12,6 +12,9 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.PlacementIndex;
 import io.seqstore.controller.allocation.Rebalancer;
+import io.seqstore.controller.protocol.NodeUsage;
+import io.seqstore.controller.server.RebalanceScheduler;
+import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +80,25 @@ class AllocationTest {
                 .isEmpty();
         assertThat(cluster.rebalanceShards(Map.of())).allMatch(Command.MovePrimary.class::isInstance);
         assertThat(countPrimaries(cluster).getMin()).isGreaterThanOrEqualTo(9);
+    }
+
+    @Test
+    void delaysHandbackToANodeWhoseCopiesFailedRecently() {
+        ModelCluster cluster = createSmallCluster();
+        ClusterMetadata before = cluster.getMetadata();
+        cluster.applyCommands(before.getShards().stream()
+                .map(shard -> cluster.createReport(shard, "n0", false, -1))
+                .toList());
+        cluster.settleShards();
+        RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMinutes(1));
+        scheduler.recordChanges(before, cluster.getMetadata().computeDeltaFrom(before), 5_000_000);
+        scheduler.recordUsage("n1", new NodeUsage(0.87, Map.of()));
+        assertThat(scheduler.planRound(cluster.getMetadata(), 5_059_000))
+                .containsExactly(new Command.SetDiskState("n1", DiskState.ABOVE_LOW_WATERMARK));
+        cluster.applyCommand(new Command.SetDiskState("n1", DiskState.ABOVE_LOW_WATERMARK));
+        assertThat(scheduler.planRound(cluster.getMetadata(), 5_060_000))
+                .isNotEmpty()
+                .allMatch(Command.MovePrimary.class::isInstance);
     }
 
     @Test

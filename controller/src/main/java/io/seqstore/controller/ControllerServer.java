@@ -3,6 +3,7 @@ package io.seqstore.controller;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
@@ -287,8 +288,11 @@ public final class ControllerServer implements AutoCloseable {
                 ClusterMetadata previous = state.metadata();
                 state = applied;
                 publisher.publishState(applied);
-                if (leaderTerm > 0 && applied.delta() != null) {
-                    NodeChangeLog.logChanges(previous, applied.delta());
+                MetadataDelta delta = applied.delta();
+                if (leaderTerm > 0 && delta != null) {
+                    NodeChangeLog.logChanges(previous, delta);
+                    rebalanceExecutor.execute(
+                            () -> rebalanceScheduler.recordChanges(previous, delta, applied.timeMillis()));
                 }
             });
         }

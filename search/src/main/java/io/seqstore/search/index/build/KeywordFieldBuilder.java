@@ -6,6 +6,7 @@ import io.seqstore.search.index.format.ColumnWriter;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentWriter;
+import io.seqstore.search.index.format.TermBytes;
 import io.seqstore.search.index.format.TermsWriter;
 import java.io.IOException;
 import java.util.Arrays;
@@ -38,7 +39,7 @@ final class KeywordFieldBuilder extends FieldBuilder implements BytesConsumer {
         if (end + DocumentSink.PADDING_BYTES > stagedBytes.length) {
             stagedBytes = buffers.bytes.growArray(stagedBytes, end + DocumentSink.PADDING_BYTES);
         }
-        System.arraycopy(bytes, offset, stagedBytes, stagedLength, length);
+        TermBytes.copyWords(bytes, offset, stagedBytes, stagedLength, length);
         stagedBoundaries[2 * stagedCount] = stagedLength;
         stagedBoundaries[2 * stagedCount + 1] = end;
         stagedLength = end;

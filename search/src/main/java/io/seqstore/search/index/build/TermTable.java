@@ -1,8 +1,10 @@
 package io.seqstore.search.index.build;
 
+import static io.seqstore.search.index.format.TermBytes.PADDING_BYTES;
 import static io.seqstore.search.index.format.TermBytes.loadWord;
 
 import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.search.index.format.TermBytes;
 import java.util.Arrays;
 
 /**
@@ -18,7 +20,6 @@ final class TermTable {
     private static final int MAX_SLOT_COUNT = 1 << 15;
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xC2B2AE3D27D4EB4FL;
-    private static final int PADDING_BYTES = 2 * Long.BYTES;
 
     private final BuildBuffers buffers;
 
@@ -140,7 +141,7 @@ final class TermTable {
         if (start + length + PADDING_BYTES > bytes.length) {
             bytes = buffers.bytes.growArray(bytes, start + length + PADDING_BYTES);
         }
-        System.arraycopy(source, offset, bytes, start, length);
+        TermBytes.copyWords(source, offset, bytes, start, length);
         offsets[termCount] = start + length;
         cache[slot] = head;
         cache[slot + 1] = (tag << ID_BITS) | id;

@@ -5,9 +5,9 @@ import io.seqstore.search.index.format.TermBytes;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 
 /**
- * Produces exactly the tokens of Lucene's {@link StandardAnalyzer} for ASCII text, and declines any other text. Under
- * Unicode's word break rules, whether an ASCII character is inside a token depends only on its class and those of its
- * two neighbors. One table lookup per byte therefore finds the boundaries, without a branch.
+ * Produces exactly the tokens of Lucene's {@link StandardAnalyzer} for common text, and declines the rest. Under Unicode's word break
+ * rules, whether an ASCII character is inside a token depends only on its class and those of its two neighbors. One table
+ * lookup per byte therefore finds the boundaries, without a branch. Other characters are first replaced by ASCII equivalents.
  */
 final class WordTokenizer {
     static final int MAX_TEXT_BYTES = 8 << 10;
@@ -47,10 +47,13 @@ final class WordTokenizer {
     }
 
     /** The lowercased text, followed by padding. */
-    final byte[] text = new byte[MAX_TEXT_BYTES + 32];
+    final byte[] text = new byte[2 * MAX_TEXT_BYTES + 32];
 
     /** The start and end offset in {@link #text} of each token. */
-    final int[] boundaries = new int[MAX_TEXT_BYTES + 4];
+    final int[] boundaries = new int[2 * MAX_TEXT_BYTES];
+
+    /** For non-ASCII text: the ASCII equivalent of each byte of {@link #text}. */
+    private final byte[] equivalents = new byte[text.length];
 
     private static boolean isMiddleInToken(int window) {
         int previous = (window >>> (2 * CLASS_BITS)) & 7;
@@ -66,10 +69,77 @@ final class WordTokenizer {
 
     /** Returns the number of tokens, or -1 if the text needs the analyzer. {@code source} must be padded. */
     int tokenizeText(byte[] source, int offset, int length) {
-        if (length > MAX_TEXT_BYTES || !copyLowercaseAscii(source, offset, length)) {
+        if (length > MAX_TEXT_BYTES) {
             return -1;
         }
-        return filterTokens(findBoundaries(length));
+        if (copyLowercaseAscii(source, offset, length)) {
+            return filterTokens(findBoundaries(text, length));
+        }
+        int textLength = copyLowercaseUnicode(source, offset, offset + length);
+        return textLength < 0 ? -1 : filterTokens(findBoundaries(equivalents, textLength));
+    }
+
+    /** Also fills {@link #equivalents}, and inserts spaces around ideographs and katakana. Returns the length, or -1. */
+    private int copyLowercaseUnicode(byte[] source, int start, int end) {
+        int length = 0;
+        int katakanaEnd = -1;
+        int position = start;
+        while (position < end) {
+            long word = LittleEndian.getLong(source, position);
+            int asciiCount = Math.min(end - position, Long.numberOfTrailingZeros(word & HIGH_BITS) >>> 3);
+            if (asciiCount > 0) {
+                putWords(length, convertToLowercase(word), word);
+                position += asciiCount;
+                length += asciiCount;
+                continue;
+            }
+            int byteCount = Integer.numberOfLeadingZeros(~(int) word << 24);
+            char character =
+                    (char) Integer.compress(Integer.reverseBytes((int) word), byteCount == 2 ? 0x1F3F0000 : 0x0F3F3F00);
+            byte equivalent = UnicodeClasses.getClassOf(character);
+            boolean katakana = equivalent == UnicodeClasses.KATAKANA;
+            if (byteCount > 3
+                    || equivalent == UnicodeClasses.UNSUPPORTED
+                    || (equivalent == UnicodeClasses.JOINER
+                            && length > 0
+                            && Character.isLetterOrDigit(equivalents[length - 1]))
+                    || (katakana
+                            && (source[position + byteCount] == '_'
+                                    || (position > start && source[position - 1] == '_')))) {
+                return -1;
+            }
+            boolean isolated = katakana || equivalent == UnicodeClasses.IDEOGRAPH;
+            if (katakana && position == katakanaEnd) {
+                length--;
+            } else if (isolated) {
+                putWords(length++, ' ', ' ');
+            }
+            length += putCharacter(length, Character.toLowerCase(character), equivalent);
+            if (isolated) {
+                putWords(length++, ' ', ' ');
+            }
+            position += byteCount;
+            katakanaEnd = katakana ? position : -1;
+        }
+        putWords(length, 0, 0);
+        return length;
+    }
+
+    /** Stores the UTF-8 encoding and returns its length. */
+    private int putCharacter(int offset, char character, byte equivalent) {
+        int byteCount = character < 0x80 ? 1 : character < 0x800 ? 2 : 3;
+        int bytes = switch (byteCount) {
+            case 1 -> character << 24;
+            case 2 -> 0xC0800000 | Integer.expand(character, 0x1F3F0000);
+            default -> 0xE0808000 | Integer.expand(character, 0x0F3F3F00);
+        };
+        putWords(offset, Integer.reverseBytes(bytes), equivalent * LOW_BITS);
+        return byteCount;
+    }
+
+    private void putWords(int offset, long textWord, long equivalentWord) {
+        LittleEndian.putLong(text, offset, textWord);
+        LittleEndian.putLong(equivalents, offset, equivalentWord);
     }
 
     private boolean copyLowercaseAscii(byte[] source, int offset, int length) {
@@ -91,8 +161,7 @@ final class WordTokenizer {
         return word | (uppercase >>> 2);
     }
 
-    private int findBoundaries(int length) {
-        byte[] characters = text;
+    private int findBoundaries(byte[] characters, int length) {
         int[] offsets = boundaries;
         int count = 0;
         int window = CLASSES[characters[0] & 0xFF];

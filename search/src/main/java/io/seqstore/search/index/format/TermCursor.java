@@ -1,5 +1,10 @@
 package io.seqstore.search.index.format;
 
+import static io.seqstore.search.index.format.TermBlockEncoder.HEX_FLAG;
+import static io.seqstore.search.index.format.TermBlockEncoder.MIN_HEX_LENGTH;
+import static io.seqstore.search.index.format.TermBlockEncoder.PREFIX_ESCAPE;
+import static io.seqstore.search.index.format.TermBlockEncoder.SUFFIX_ESCAPE;
+
 import io.seqstore.common.wire.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -14,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Iterates and seeks the terms of one field, by bytes or by ordinal. */
 public final class TermCursor extends BaseTermsEnum {
     static final int BLOCK_SIZE = 32;
-    static final int LENGTH_ESCAPE = 15;
 
     private static final int INDEX_ENTRY_BYTES = 16;
     private static final int COPY_BYTES = 2 * Long.BYTES;
@@ -188,12 +192,33 @@ public final class TermCursor extends BaseTermsEnum {
             loadBlock((entry.ordinal + 1) / BLOCK_SIZE);
         }
         int lengths = input.readByte();
-        int prefixLength = lengths >>> 4 == LENGTH_ESCAPE ? input.readVarInt() : lengths >>> 4;
-        int suffixLength = (lengths & 15) == LENGTH_ESCAPE ? input.readVarInt() : lengths & 15;
+        int prefixLength = lengths >>> 4 == PREFIX_ESCAPE ? input.readVarInt() : lengths >>> 4;
+        int suffixCode = (lengths & SUFFIX_ESCAPE) == SUFFIX_ESCAPE ? input.readVarInt() : lengths & SUFFIX_ESCAPE;
+        boolean hex = (lengths & HEX_FLAG) != 0;
+        int suffixLength = hex ? suffixCode + MIN_HEX_LENGTH : suffixCode;
         term.length = prefixLength + suffixLength;
         if (term.bytes.length < term.length + COPY_BYTES) {
             term.bytes = ArrayUtil.grow(term.bytes, term.length + COPY_BYTES);
         }
+        if (hex) {
+            readHexSuffix(prefixLength, suffixLength);
+        } else {
+            readSuffix(prefixLength, suffixLength);
+        }
+        entry.readNextEntry(input, text);
+    }
+
+    private void readHexSuffix(int prefixLength, int suffixLength) {
+        int copied = 0;
+        do {
+            LittleEndian.putLong(
+                    term.bytes, prefixLength + copied, HexDigits.unpackDigits(data.getLong(input.offset + copied / 2)));
+            copied += Long.BYTES;
+        } while (copied < suffixLength);
+        input.offset += (suffixLength + 1) >>> 1;
+    }
+
+    private void readSuffix(int prefixLength, int suffixLength) {
         int copied = 0;
         do {
             LittleEndian.putLong(term.bytes, prefixLength + copied, data.getLong(input.offset + copied));
@@ -202,6 +227,5 @@ public final class TermCursor extends BaseTermsEnum {
             copied += COPY_BYTES;
         } while (copied < suffixLength);
         input.offset += suffixLength;
-        entry.readNextEntry(input, text);
     }
 }

@@ -7,34 +7,33 @@ import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
-/** Merges the terms and postings of one field. Sets of inputs are bit masks. */
+/** Merges the terms and postings of one field.  */
 final class TermsMerger {
     /** Smaller blocks are decoded and combined, so that merging small segments does not fragment postings. */
-    private static final int MIN_COPIED_OCCURRENCES = 48;
+    private static final int MIN_COPIED_OCCURRENCES = 12;
 
     private final FieldMerger.Input[] inputs;
     private final TermCursor[] cursors;
     private final PostingsBlock[] blocks;
-    private final long[] sortKeys;
+    private final TermTournament tournament;
+    private final BytesRef term = new BytesRef();
     private final TermsWriter writer;
     private final int[] documents = new int[MAX_DOCUMENTS];
     private long[] pending = new long[2 * MAX_DOCUMENTS];
     private int pendingCount;
-    private long remainingInputs;
 
     TermsMerger(List<FieldMerger.Input> inputs, TermsWriter writer) {
         this.inputs = inputs.toArray(FieldMerger.Input[]::new);
         this.writer = writer;
         cursors = new TermCursor[inputs.size()];
         blocks = new PostingsBlock[inputs.size()];
-        sortKeys = new long[inputs.size()];
+
         for (int input = 0; input < cursors.length; input++) {
             cursors[input] = new TermCursor(
                     inputs.get(input).segment(), inputs.get(input).field());
             blocks[input] = cursors[input].createPostingsBlock();
-            remainingInputs |= 1L << input;
-            advanceInput(input);
         }
+        tournament = new TermTournament(cursors);
     }
 
     /** Writes every term that has a live document. Returns each input's new ordinals, if {@code mapOrdinals} is set. */
@@ -44,63 +43,25 @@ final class TermsMerger {
             ordinals[input] =
                     new int[mapOrdinals ? inputs[input].field().terms().termCount() : 0];
         }
-        while (remainingInputs != 0) {
+        while (tournament.hasTerm()) {
             mergeNextTerm(ordinals, mapOrdinals);
         }
         return ordinals;
     }
 
     private void mergeNextTerm(int[][] ordinals, boolean mapOrdinals) throws IOException {
-        long matchingInputs = findSmallestTerm();
-        for (long rest = matchingInputs; rest != 0; rest &= rest - 1) {
-            appendPostings(Long.numberOfTrailingZeros(rest));
-        }
-        int ordinal = -1;
-        if (pendingCount > 0 || writer.postings.documentCount > 0) {
-            BytesRef term = cursors[Long.numberOfTrailingZeros(matchingInputs)].term();
-            ordinal = writer.addTerm(term.bytes, 0, term.length, pending, 0, pendingCount);
-            pendingCount = 0;
-        }
-        for (long rest = matchingInputs; rest != 0; rest &= rest - 1) {
-            int input = Long.numberOfTrailingZeros(rest);
+        BytesRef smallest = cursors[tournament.getSmallestInput()].term();
+        TermBytes.copyTerm(smallest.bytes, 0, smallest.length, term);
+        do {
+            int input = tournament.getSmallestInput();
+            appendPostings(input);
             if (mapOrdinals) {
-                ordinals[input][cursors[input].entry.ordinal] = ordinal;
+                ordinals[input][cursors[input].entry.ordinal] = writer.getTermCount();
             }
-            advanceInput(input);
-        }
-    }
-
-    /** Scans the cached keys: for a few inputs, that is faster than a heap, whose branches are unpredictable. */
-    private long findSmallestTerm() {
-        long smallestKey = Long.MAX_VALUE;
-        for (long key : sortKeys) {
-            long difference = key - smallestKey;
-            smallestKey += difference & (difference >> 63);
-        }
-        long candidates = 0;
-        for (int input = 0; input < sortKeys.length; input++) {
-            candidates |= ((sortKeys[input] - smallestKey - 1) >>> 63) << input;
-        }
-        candidates &= remainingInputs;
-        long smallest = Long.lowestOneBit(candidates);
-        for (long rest = candidates ^ smallest; rest != 0; rest &= rest - 1) {
-            int order = cursors[Long.numberOfTrailingZeros(rest)]
-                    .term()
-                    .compareTo(cursors[Long.numberOfTrailingZeros(smallest)].term());
-            if (order <= 0) {
-                smallest = Long.lowestOneBit(rest) | (order == 0 ? smallest : 0);
-            }
-        }
-        return smallest;
-    }
-
-    private void advanceInput(int input) {
-        if (cursors[input].next() == null) {
-            sortKeys[input] = Long.MAX_VALUE;
-            remainingInputs &= ~(1L << input);
-        } else {
-            // Non-negative keys can be subtracted without overflow.
-            sortKeys[input] = (cursors[input].getSortKey() ^ Long.MIN_VALUE) >>> 1;
+        } while (tournament.advanceToEqualTerm(term));
+        if (pendingCount > 0 || writer.postings.documentCount > 0) {
+            writer.addTerm(term.bytes, 0, term.length, pending, 0, pendingCount);
+            pendingCount = 0;
         }
     }
 

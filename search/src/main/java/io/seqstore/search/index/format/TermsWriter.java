@@ -1,12 +1,9 @@
 package io.seqstore.search.index.format;
 
 import static io.seqstore.search.index.format.TermCursor.BLOCK_SIZE;
-import static io.seqstore.search.index.format.TermCursor.LENGTH_ESCAPE;
 
-import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
-import org.apache.lucene.util.ArrayUtil;
 
 /** Writes the terms of one field, in ascending order, with their postings. */
 public final class TermsWriter {
@@ -14,10 +11,9 @@ public final class TermsWriter {
 
     private final SegmentOutput output;
     private final boolean text;
-    private final WireWriter block = new WireWriter();
+    private final TermBlockEncoder block = new TermBlockEncoder();
     private final WireWriter blockIndex = new WireWriter();
-    private byte[] previousTerm = new byte[64];
-    private int previousLength;
+
     private int termCount;
     private long postingCount;
     private long occurrenceCount;
@@ -34,14 +30,14 @@ public final class TermsWriter {
 
     /**
      * Adds a term with its ascending {@link Occurrences} in {@code [start, end)}, and returns its ordinal. {@code bytes}
-     * must have 8 readable bytes after the term.
+     * must have 16 readable bytes after the term.
      */
     public int addTerm(byte[] bytes, int offset, int length, long[] occurrences, int start, int end)
             throws IOException {
         if (termCount % BLOCK_SIZE == 0) {
             blockIndex.writeLong(TermBytes.getSortKey(bytes, offset, length));
         }
-        writeTermBytes(bytes, offset, length);
+        block.writeTerm(bytes, offset, length);
         if (end - start == 1 && postings.documentCount == 0) {
             block.writeVarInt((Occurrences.getDocument(occurrences[start]) << 1) | 1);
             if (text) {
@@ -59,6 +55,10 @@ public final class TermsWriter {
         return termCount - 1;
     }
 
+    int getTermCount() {
+        return termCount;
+    }
+
     /** Ends the field's terms, which occur in {@code documentCount} documents. */
     public FieldEntry.Terms finishTerms(int documentCount) throws IOException {
         if (block.getLength() > 0) {
@@ -69,34 +69,9 @@ public final class TermsWriter {
         return new FieldEntry.Terms(indexOffset, termCount, documentCount, postingCount, occurrenceCount);
     }
 
-    private void writeTermBytes(byte[] bytes, int offset, int length) {
-        int maxPrefixLength = Math.min(length, previousLength);
-        int prefixLength = 0;
-        long difference;
-        do {
-            difference = LittleEndian.getLong(bytes, offset + prefixLength)
-                    ^ LittleEndian.getLong(previousTerm, prefixLength);
-            prefixLength += Long.numberOfTrailingZeros(difference) >>> 3;
-        } while (difference == 0 && prefixLength < maxPrefixLength);
-        prefixLength = Math.min(prefixLength, maxPrefixLength);
-        int suffixLength = length - prefixLength;
-        block.writeByte((Math.min(prefixLength, LENGTH_ESCAPE) << 4) | Math.min(suffixLength, LENGTH_ESCAPE));
-        if (prefixLength >= LENGTH_ESCAPE) {
-            block.writeVarInt(prefixLength);
-        }
-        if (suffixLength >= LENGTH_ESCAPE) {
-            block.writeVarInt(suffixLength);
-        }
-        block.writeRawBytes(bytes, offset + prefixLength, suffixLength);
-        if (previousTerm.length < length + Long.BYTES) {
-            previousTerm = ArrayUtil.growNoCopy(previousTerm, length + Long.BYTES);
-        }
-        System.arraycopy(bytes, offset, previousTerm, 0, length);
-        previousLength = length;
-    }
-
     private void writeStatistics() {
-        block.writeVarInt(postings.documentCount << 1).writeVarInt(output.getOffset() - termPostingsOffset);
+        block.writeVarInt(postings.documentCount << 1);
+        block.writeVarInt(output.getOffset() - termPostingsOffset);
         if (text) {
             block.writeVarInt(postings.occurrenceCount - postings.documentCount);
             if (postings.documentCount > PostingsBlock.MAX_DOCUMENTS) {
@@ -111,12 +86,9 @@ public final class TermsWriter {
 
     private void writeBlock() throws IOException {
         blockIndex.writeInt(output.getOffset()).writeInt(block.getLength());
-        output.buffer
-                .writeVarInt(output.getOffset() - blockPostingsOffset)
-                .writeRawBytes(block.getBuffer(), 0, block.getLength());
+        output.buffer.writeVarInt(output.getOffset() - blockPostingsOffset);
+        block.moveTo(output.buffer);
         output.flushIfFull();
-        block.clear();
-        previousLength = 0;
         blockPostingsOffset = output.getOffset();
         termPostingsOffset = blockPostingsOffset;
     }

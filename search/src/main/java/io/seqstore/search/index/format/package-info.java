@@ -17,7 +17,7 @@
  *
  * terms      = (postings* termBlock)* (firstEightBytes:i64 termBlockOffset:i32 termBlockLength:i32)*
  * termBlock  = postingsLength:varint entry{1..32}
- * entry      = prefixLength:4 suffixLength:4 [varint of each length that is 15 or more] suffix
+ * entry      = prefixLength:4 hex:1 suffixLength:3 varint(each length that did not fit)* suffix
  *              ( varint(document * 2 + 1) [position]                  the term's only occurrence
  *              | varint(documentCount * 2) postingsLength [repeatCount [impact:i32 if documentCount > 128]] )
  *
@@ -28,7 +28,8 @@
  *              packed(gap - 1) [packed(frequency - 1) packed(position)]
  * </pre>
  *
- * <p>Brackets in entries and blocks mark parts that only text has. Apart from its first varint, a postings block does
+ * <p>A suffix of at least four hexadecimal digits is stored as two digits per byte, with its length less four.
+ * Brackets in entries and blocks mark parts that only text has. Apart from its first varint, a postings block does
  * not depend on document numbers, so a merge copies it.
  */
 package io.seqstore.search.index.format;

@@ -38,7 +38,7 @@ class WordTokenizerTest {
                 String text =
                         "? ?? a?a 1?1 a?1 ?a a? ?1 1? _?_ ?_ _? ?.? ?:? ?,? ?' ?\"? a.? 1.? ?".replace('?', character);
                 assertThat(compareTokens(text) || character >= 128).isTrue();
-                compareTokens("ア?ア 接?接 し?し 한?한".replace('?', character));
+                compareTokens("ア?ア 接?接 し?し 한?한 ?? a?a 1?1 ?.?".replace('?', character));
             }
         }
     }
@@ -50,7 +50,7 @@ class WordTokenizerTest {
         for (int remaining = 100_000; remaining > 0; remaining--) {
             acceptedCount += compareTokens(createText(random, CLASS_EXAMPLES + "ÉжЖアー接しー。한’")) ? 1 : 0;
         }
-        assertThat(acceptedCount).isGreaterThan(5_000);
+        assertThat(acceptedCount).isGreaterThan(50_000);
     }
 
     /** TextFieldBuilder relies on this to process long text in parts. */

@@ -1,5 +1,6 @@
 package io.seqstore.replication;
 
+import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
@@ -167,6 +168,11 @@ public final class ShardHost {
     public void get(ShardId shardId, String id, Callback<Optional<StoredOperation>> callback) {
         enqueueRead(shardId, callback, reads -> reads.addGet(id, callback));
     }
+
+/** As {@link #get}, but leaves it to the caller to read the operation, which is in stable history by then. */
+public void getVersion(ShardId shardId, String id, Callback<Optional<DocumentVersion>> callback) {
+enqueueRead(shardId, callback, reads -> reads.addLookup(id, version -> version, callback));
+}
 
     /**
      * Returns a sequence number that covers every write acknowledged before this call, once the local copy's global

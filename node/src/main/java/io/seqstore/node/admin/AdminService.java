@@ -1,5 +1,6 @@
 package io.seqstore.node.admin;
 
+import io.seqstore.node.shard.BoundedExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Statistics and maintenance of the copies on all nodes. Thread-safe. */
 public final class AdminService implements AutoCloseable {
     private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(3);
-    private static final int MAX_QUEUED_TASKS = 16_384;
+    
     private static final int CONCURRENT_VERIFICATIONS = 64;
 
     private final Peers peers;
@@ -53,8 +54,8 @@ public final class AdminService implements AutoCloseable {
         this.peers = peers;
         this.copies = copies;
         this.searchIndices = searchIndices;
-        maintenanceExecutor = createExecutor("admin", Math.clamp(processorCount / 2, 1, 8));
-        feedExecutor = createExecutor("operation-feed", 2);
+        maintenanceExecutor = BoundedExecutors.createExecutor("admin", Math.clamp(processorCount / 2, 1, 8));
+        feedExecutor = BoundedExecutors.createExecutor("operation-feed", 2);
         maintenance = new CopyMaintenance(peers, copies, searchIndices, maintenanceExecutor);
         verifier = new CopyVerifier(peers, copies, maintenanceExecutor);
         feed = new OperationFeed(peers, copies, feedExecutor);
@@ -175,19 +176,5 @@ public final class AdminService implements AutoCloseable {
         return shardsByNode;
     }
 
-    private static ExecutorService createExecutor(String name, int threadCount) {
-        ThreadPoolExecutor executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                30,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_TASKS),
-                new DefaultThreadFactory(name, true),
-                (task, pool) -> {
-                    throw StoreException.ofOverload(
-                            "the [" + name + "] queue already holds " + MAX_QUEUED_TASKS + " tasks; retry later");
-                });
-        executor.allowCoreThreadTimeOut(true);
-        return executor;
-    }
+    
 }

@@ -1,5 +1,10 @@
 package io.seqstore.node.read;
 
+import io.seqstore.node.shard.BoundedExecutors;
+import io.seqstore.replication.port.DocumentVersion;
+import java.util.concurrent.ExecutorService;
+import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.storage.StoredCopy;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -21,14 +26,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Serves linearizable gets from any in-sync copy. Concurrent gets share read barriers and frames. Thread-safe. */
-public final class GetService {
+public final class GetService implements AutoCloseable {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
 
     private final Peers peers;
     private final ShardLoops loops;
     private final ReadRouter router;
+private final LocalCopies copies;
+private final ExecutorService readExecutor;
 
-    public GetService(Peers peers, ShardLoops loops) {
+    public GetService(Peers peers, ShardLoops loops, LocalCopies copies, int processorCount) {
+this.copies = copies;
+readExecutor = BoundedExecutors.createExecutor("get", processorCount);
         this.peers = peers;
         this.loops = loops;
         router = new ReadRouter(peers);
@@ -54,7 +63,9 @@ public final class GetService {
                         : getRemoteDocument(nodeName, shardId, id));
     }
 
-    private CompletableFuture<Optional<Document>> getRemoteDocument(String nodeName, ShardId shardId, String id) {
+    @Override public void close() { readExecutor.shutdown(); }
+
+private CompletableFuture<Optional<Document>> getRemoteDocument(String nodeName, ShardId shardId, String id) {
         return peers.sendRequest(
                         nodeName,
                         Lane.DATA,
@@ -66,39 +77,32 @@ public final class GetService {
     }
 
     private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id) {
-        ShardLoop loop = loops.getLoop(shardId);
-        return loop.callHost((host, callback) -> host.get(shardId, id, new Callback<>() {
-            @Override
-            public void onSuccess(Optional<StoredOperation> operation) {
-                try {
-                    callback.onSuccess(operation
-                            .filter(found -> !found.getVersion().deleted())
-                            .map(found -> readDocument(id, found, loop.getSourceReader())));
-                } catch (RuntimeException e) {
-                    if (e instanceof CorruptDataException) {
-                        loop.execute(() -> host.failCopy(shardId, e));
-                    }
-                    onFailure(StoreException.ofUnavailableShard("cannot read [" + id + "] from the copy on node ["
-                            + peers.getLocalNodeName() + "]: " + e.getMessage()));
-                }
-            }
+        return loops.getLoop(shardId).<Optional<DocumentVersion>>callHost((host, callback) -> host.getVersion(shardId, id, callback))
+.thenCompose(version -> version.isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : loadDocument(copies.getCopy(shardId).store(), id, version.get()));
+}
 
-            @Override
-            public void onFailure(StoreException failure) {
-                callback.onFailure(failure);
-            }
-        }));
-    }
+/** Disk reads and decompression leave the shard's thread, so that they delay no write or barrier. */
+private CompletableFuture<Optional<Document>> loadDocument(StoredCopy store, String id, DocumentVersion version) {
+StoredOperation cached = store.findCachedOperation(version.seqNo());
+if (cached != null) {
+return CompletableFuture.completedFuture(Optional.of(createDocument(id, version, cached)));
+}
+return CompletableFuture.supplyAsync(() -> {
+try {
+return Optional.of(createDocument(id, version, store.findOperation(version.seqNo())));
+} catch (RuntimeException e) {
+// Storage has failed the copy if its files are at fault, and status 503 makes the router try another.
+throw StoreException.ofUnavailableShard("cannot read [" + id + "] on node [" + peers.getLocalNodeName() + "]: " + e.getMessage());
+}
+}, readExecutor);
+}
 
-    private static Document readDocument(String id, StoredOperation operation, SourceReader sources) {
-        Batch batch = operation.batch();
-        int index = operation.operationIndex();
-        return new Document(
-                id,
-                batch.getRouting(index),
-                batch.getSeqNo(index),
-                batch.getTerm(),
-                batch.getVersion(index),
-                sources.seek(batch, index).toByteArray());
-    }
+private static Document createDocument(String id, DocumentVersion version, @Nullable StoredOperation operation) {
+if (operation == null || !operation.getVersion().equals(version)) {
+throw StoreException.ofUnavailableShard("seqNo=" + version.seqNo() + " was superseded and compacted during the read");
+}
+Batch batch = operation.batch();
+int index = operation.operationIndex();
+return new Document(id, batch.getRouting(index), version.seqNo(), version.term(), version.version(), new SourceReader().seek(batch, index).toByteArray());
+}
 }

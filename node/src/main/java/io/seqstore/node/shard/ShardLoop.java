@@ -36,7 +36,7 @@ public final class ShardLoop implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean passScheduled = new AtomicBoolean();
     private final List<Runnable> pollers = new CopyOnWriteArrayList<>();
-    private final SourceReader sourceReader = new SourceReader();
+    
     private @Nullable ShardHost host;
 
     ShardLoop(EventExecutor thread, CoalescingOutbox outbox) {
@@ -88,10 +88,7 @@ public final class ShardLoop implements Executor {
         return host;
     }
 
-    /** Only on this loop. */
-    public SourceReader getSourceReader() {
-        return sourceReader;
-    }
+    
 
     /** Delivers an event, which is discarded if there is no host. */
     void notifyHost(Consumer<ShardHost> event) {

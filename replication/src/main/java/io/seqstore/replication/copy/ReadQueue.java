@@ -1,5 +1,6 @@
 package io.seqstore.replication.copy;
 
+import java.util.function.Function;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.log.CopyLog;
@@ -51,6 +52,11 @@ public final class ReadQueue {
     }
 
     public void addGet(String id, Callback<Optional<StoredOperation>> callback) {
+addLookup(id, version -> log.getOperation(version.seqNo()), callback);
+}
+
+/** Applies {@code mapper} to the document's live version when it is selected. */
+public <T> void addLookup(String id, Function<DocumentVersion, T> mapper, Callback<Optional<T>> callback) {
         addRead(callback, (read, _) -> {
             DocumentVersion version = log.findVersion(id);
             if (version == null) {
@@ -59,7 +65,7 @@ public final class ReadQueue {
             return new Selection<>(
                     read,
                     version.seqNo(),
-                    version.deleted() ? Optional.empty() : Optional.of(log.getOperation(version.seqNo())));
+                    version.deleted() ? Optional.empty() : Optional.of(mapper.apply(version)));
         });
     }
 

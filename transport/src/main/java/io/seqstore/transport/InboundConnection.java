@@ -2,6 +2,7 @@ package io.seqstore.transport;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.seqstore.common.CorruptDataException;
@@ -68,9 +69,9 @@ final class InboundConnection extends Connection {
             startWriting(channel);
             return;
         }
-        channel.deregister()
-                .addListener(deregistered -> transport
-                        .getEventLoopGroup()
+        EventLoopGroup group = transport.getLaneGroup(peer.lane());
+channel.deregister()
+                .addListener(deregistered -> group
                         .register(channel)
                         .addListener(registered -> {
                             if (registered.isSuccess()) {

@@ -59,6 +59,7 @@ public final class Transport implements AutoCloseable {
     private final @Nullable TransportTls tls;
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup sharedGroup;
+private final EventLoopGroup dataGroup;
     private final Endpoint localEndpoint;
     private final AtomicReferenceArray<MessageHandler> handlers = new AtomicReferenceArray<>(256);
     private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
@@ -76,7 +77,9 @@ public final class Transport implements AutoCloseable {
         nodeName = settings.get(NodeSettings.NODE_NAME);
         controlGroup = createGroup("control-io", 1);
         sharedGroup = createGroup("io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16));
-        localDeliveryLoop = sharedGroup.next();
+        // Few threads, because waking one costs more than the work per batch. See journal/040-shard-threads.md.
+dataGroup = createGroup("data-io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16));
+localDeliveryLoop = sharedGroup.next();
         Endpoint bindEndpoint =
                 new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));
         ChannelFuture bound = new ServerBootstrap()
@@ -113,7 +116,10 @@ public final class Transport implements AutoCloseable {
         return localEndpoint;
     }
 
-    /** Returns the I/O threads of all lanes but CONTROL, which other non-blocking work may share. */
+    /** Returns the I/O threads of the DATA lane. */
+public EventLoopGroup getDataEventLoopGroup() { return dataGroup; }
+
+/** Returns the I/O threads of the RECOVERY and SEARCH lanes, which other non-blocking work may share. */
     public EventLoopGroup getEventLoopGroup() {
         return sharedGroup;
     }
@@ -179,8 +185,10 @@ public final class Transport implements AutoCloseable {
     public void close() {
         closed = true;
         var controlTermination = controlGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
-        sharedGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        var dataTermination = dataGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+sharedGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         controlTermination.awaitUninterruptibly();
+dataTermination.awaitUninterruptibly();
         TransportException failure = new TransportException("node [" + nodeName + "] is shutting down", true);
         localRequests.failAll(failure);
         connections
@@ -240,7 +248,7 @@ public final class Transport implements AutoCloseable {
 
     /** Prefers the calling thread, on which scheduling and cancelling need no wake-up. */
     private EventExecutor selectTimerLoop(Lane lane) {
-        for (EventExecutor eventLoop : sharedGroup) {
+        for (EventExecutor eventLoop : getLaneGroup(lane)) {
             if (eventLoop.inEventLoop()) {
                 return eventLoop;
             }
@@ -249,8 +257,11 @@ public final class Transport implements AutoCloseable {
     }
 
     private EventLoop selectEventLoop(Lane lane) {
-        return (lane == Lane.CONTROL ? controlGroup : sharedGroup).next();
-    }
+        return getLaneGroup(lane).next(); }
+
+EventLoopGroup getLaneGroup(Lane lane) {
+return switch (lane) { case CONTROL -> controlGroup; case DATA -> dataGroup; default -> sharedGroup; };
+}
 
     private OutboundConnection getConnection(Route route) {
         OutboundConnection existing = connections.get(route);

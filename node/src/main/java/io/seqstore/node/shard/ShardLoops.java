@@ -15,7 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Assigns shards to loops, which run on the transport's I/O threads, and delivers replication messages. Thread-safe. */
+/** Assigns shards to loops, which run on the I/O threads of the DATA lane, and delivers replication messages. Thread-safe. */
 public final class ShardLoops {
     private final Peers peers;
     private final PressureMonitor pressure;
@@ -25,7 +25,7 @@ public final class ShardLoops {
         this.peers = peers;
         this.pressure = pressure;
         Transport transport = peers.getTransport();
-        for (EventExecutor thread : transport.getEventLoopGroup()) {
+        for (EventExecutor thread : transport.getDataEventLoopGroup()) {
             loops.add(new ShardLoop(thread, new CoalescingOutbox(peers, pressure)));
         }
         transport.registerHandler(MessageTypes.REPLICATION, this::dispatchFrame);

@@ -94,8 +94,9 @@ public final class Node implements AutoCloseable {
 
         writeService = new WriteService(peers, shards.getLoops(), shards.getPressureMonitor(), metricsRegistry);
         controller.addListener((metadata, delta) -> writeService.applyMetadata(metadata));
-        getService = new GetService(peers, shards.getLoops(), shards.getLocalCopies(), settings.get(NodeSettings.NODE_PROCESSORS));
-resources.push(getService);
+        getService = new GetService(
+                peers, shards.getLoops(), shards.getLocalCopies(), settings.get(NodeSettings.NODE_PROCESSORS));
+        resources.push(getService);
         adminService = new AdminService(
                 peers, shards.getLocalCopies(), indexingService, settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(adminService);

@@ -1,6 +1,5 @@
 package io.seqstore.replication;
 
-import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
@@ -14,6 +13,7 @@ import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
 import io.seqstore.replication.port.StoredOperation;
@@ -169,10 +169,10 @@ public final class ShardHost {
         enqueueRead(shardId, callback, reads -> reads.addGet(id, callback));
     }
 
-/** As {@link #get}, but leaves it to the caller to read the operation, which is in stable history by then. */
-public void getVersion(ShardId shardId, String id, Callback<Optional<DocumentVersion>> callback) {
-enqueueRead(shardId, callback, reads -> reads.addLookup(id, version -> version, callback));
-}
+    /** As {@link #get}, but leaves it to the caller to read the operation, which is in stable history by then. */
+    public void getVersion(ShardId shardId, String id, Callback<Optional<DocumentVersion>> callback) {
+        enqueueRead(shardId, callback, reads -> reads.addLookup(id, version -> version, callback));
+    }
 
     /**
      * Returns a sequence number that covers every write acknowledged before this call, once the local copy's global

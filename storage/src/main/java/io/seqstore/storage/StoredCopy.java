@@ -144,12 +144,12 @@ public final class StoredCopy implements CopyStore {
     }
 
     /** As {@link #findOperation}, but returns null instead of reading a file or decompressing a block. */
-public @Nullable StoredOperation findCachedOperation(long seqNo) {
-return operationCache.findCachedOperation(stableHistory, log.getState().historyId(), seqNo);
-}
+    public @Nullable StoredOperation findCachedOperation(long seqNo) {
+        return operationCache.findCachedOperation(stableHistory, log.getState().historyId(), seqNo);
+    }
 
-/** Thread-safe. */
-@Override
+    /** Thread-safe. */
+    @Override
     public @Nullable StoredOperation findOperation(long seqNo) {
         return guard.callGuarded(() -> Optional.ofNullable(operationCache.findOperation(
                         stableHistory, log.getState().historyId(), seqNo)))

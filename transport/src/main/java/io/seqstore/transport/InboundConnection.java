@@ -2,9 +2,9 @@ package io.seqstore.transport;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
@@ -70,14 +70,12 @@ final class InboundConnection extends Connection {
             return;
         }
         EventLoopGroup group = transport.getLaneGroup(peer.lane());
-channel.deregister()
-                .addListener(deregistered -> group
-                        .register(channel)
-                        .addListener(registered -> {
-                            if (registered.isSuccess()) {
-                                startWriting(channel);
-                            }
-                        }));
+        channel.deregister()
+                .addListener(deregistered -> group.register(channel).addListener(registered -> {
+                    if (registered.isSuccess()) {
+                        startWriting(channel);
+                    }
+                }));
     }
 
     private void acceptHandshake(ChannelHandlerContext context, Handshake handshake) {

@@ -59,7 +59,7 @@ public final class Transport implements AutoCloseable {
     private final @Nullable TransportTls tls;
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup sharedGroup;
-private final EventLoopGroup dataGroup;
+    private final EventLoopGroup dataGroup;
     private final Endpoint localEndpoint;
     private final AtomicReferenceArray<MessageHandler> handlers = new AtomicReferenceArray<>(256);
     private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
@@ -78,8 +78,8 @@ private final EventLoopGroup dataGroup;
         controlGroup = createGroup("control-io", 1);
         sharedGroup = createGroup("io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16));
         // Few threads, because waking one costs more than the work per batch. See journal/040-shard-threads.md.
-dataGroup = createGroup("data-io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16));
-localDeliveryLoop = sharedGroup.next();
+        dataGroup = createGroup("data-io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16));
+        localDeliveryLoop = sharedGroup.next();
         Endpoint bindEndpoint =
                 new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));
         ChannelFuture bound = new ServerBootstrap()
@@ -117,9 +117,11 @@ localDeliveryLoop = sharedGroup.next();
     }
 
     /** Returns the I/O threads of the DATA lane. */
-public EventLoopGroup getDataEventLoopGroup() { return dataGroup; }
+    public EventLoopGroup getDataEventLoopGroup() {
+        return dataGroup;
+    }
 
-/** Returns the I/O threads of the RECOVERY and SEARCH lanes, which other non-blocking work may share. */
+    /** Returns the I/O threads of the RECOVERY and SEARCH lanes, which other non-blocking work may share. */
     public EventLoopGroup getEventLoopGroup() {
         return sharedGroup;
     }
@@ -186,9 +188,9 @@ public EventLoopGroup getDataEventLoopGroup() { return dataGroup; }
         closed = true;
         var controlTermination = controlGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
         var dataTermination = dataGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
-sharedGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        sharedGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         controlTermination.awaitUninterruptibly();
-dataTermination.awaitUninterruptibly();
+        dataTermination.awaitUninterruptibly();
         TransportException failure = new TransportException("node [" + nodeName + "] is shutting down", true);
         localRequests.failAll(failure);
         connections
@@ -257,11 +259,16 @@ dataTermination.awaitUninterruptibly();
     }
 
     private EventLoop selectEventLoop(Lane lane) {
-        return getLaneGroup(lane).next(); }
+        return getLaneGroup(lane).next();
+    }
 
-EventLoopGroup getLaneGroup(Lane lane) {
-return switch (lane) { case CONTROL -> controlGroup; case DATA -> dataGroup; default -> sharedGroup; };
-}
+    EventLoopGroup getLaneGroup(Lane lane) {
+        return switch (lane) {
+            case CONTROL -> controlGroup;
+            case DATA -> dataGroup;
+            default -> sharedGroup;
+        };
+    }
 
     private OutboundConnection getConnection(Route route) {
         OutboundConnection existing = connections.get(route);

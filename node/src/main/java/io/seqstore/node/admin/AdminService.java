@@ -1,15 +1,13 @@
 package io.seqstore.node.admin;
 
-import io.seqstore.node.shard.BoundedExecutors;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.ShardId;
-import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.BoundedExecutors;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.LocalCopies;
@@ -26,11 +24,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Statistics and maintenance of the copies on all nodes. Thread-safe. */
 public final class AdminService implements AutoCloseable {
     private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(3);
-    
+
     private static final int CONCURRENT_VERIFICATIONS = 64;
 
     private final Peers peers;
@@ -175,6 +170,4 @@ public final class AdminService implements AutoCloseable {
                 });
         return shardsByNode;
     }
-
-    
 }

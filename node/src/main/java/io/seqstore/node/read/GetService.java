@@ -1,11 +1,5 @@
 package io.seqstore.node.read;
 
-import io.seqstore.node.shard.BoundedExecutors;
-import io.seqstore.replication.port.DocumentVersion;
-import java.util.concurrent.ExecutorService;
-import io.seqstore.node.shard.LocalCopies;
-import io.seqstore.storage.StoredCopy;
-import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
@@ -13,16 +7,19 @@ import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.BoundedExecutors;
+import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
-import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
-import io.seqstore.replication.port.Callback;
+import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
+import io.seqstore.storage.StoredCopy;
 import io.seqstore.transport.Lane;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /** Serves linearizable gets from any in-sync copy. Concurrent gets share read barriers and frames. Thread-safe. */
@@ -32,12 +29,12 @@ public final class GetService implements AutoCloseable {
     private final Peers peers;
     private final ShardLoops loops;
     private final ReadRouter router;
-private final LocalCopies copies;
-private final ExecutorService readExecutor;
+    private final LocalCopies copies;
+    private final ExecutorService readExecutor;
 
     public GetService(Peers peers, ShardLoops loops, LocalCopies copies, int processorCount) {
-this.copies = copies;
-readExecutor = BoundedExecutors.createExecutor("get", processorCount);
+        this.copies = copies;
+        readExecutor = BoundedExecutors.createExecutor("get", processorCount);
         this.peers = peers;
         this.loops = loops;
         router = new ReadRouter(peers);
@@ -63,9 +60,12 @@ readExecutor = BoundedExecutors.createExecutor("get", processorCount);
                         : getRemoteDocument(nodeName, shardId, id));
     }
 
-    @Override public void close() { readExecutor.shutdown(); }
+    @Override
+    public void close() {
+        readExecutor.shutdown();
+    }
 
-private CompletableFuture<Optional<Document>> getRemoteDocument(String nodeName, ShardId shardId, String id) {
+    private CompletableFuture<Optional<Document>> getRemoteDocument(String nodeName, ShardId shardId, String id) {
         return peers.sendRequest(
                         nodeName,
                         Lane.DATA,
@@ -77,32 +77,36 @@ private CompletableFuture<Optional<Document>> getRemoteDocument(String nodeName,
     }
 
     private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id) {
-        return loops.getLoop(shardId).<Optional<DocumentVersion>>callHost((host, callback) -> host.getVersion(shardId, id, callback))
-.thenCompose(version -> version.isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : loadDocument(copies.getCopy(shardId).store(), id, version.get()));
-}
+        return loops.getLoop(shardId)
+                .<Optional<DocumentVersion>>callHost((host, callback) -> host.getVersion(shardId, id, callback))
+                .thenCompose(version -> version.isEmpty()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : loadDocument(copies.getCopy(shardId).store(), id, version.get()));
+    }
 
-/** Disk reads and decompression leave the shard's thread, so that they delay no write or barrier. */
-private CompletableFuture<Optional<Document>> loadDocument(StoredCopy store, String id, DocumentVersion version) {
-StoredOperation cached = store.findCachedOperation(version.seqNo());
-if (cached != null) {
-return CompletableFuture.completedFuture(Optional.of(createDocument(id, version, cached)));
-}
-return CompletableFuture.supplyAsync(() -> {
-try {
-return Optional.of(createDocument(id, version, store.findOperation(version.seqNo())));
-} catch (RuntimeException e) {
-// Storage has failed the copy if its files are at fault, and status 503 makes the router try another.
-throw StoreException.ofUnavailableShard("cannot read [" + id + "] on node [" + peers.getLocalNodeName() + "]: " + e.getMessage());
-}
-}, readExecutor);
-}
+    /** Disk reads and decompression leave the shard's thread, so that they delay no write or barrier. */
+    private CompletableFuture<Optional<Document>> loadDocument(StoredCopy store, String id, DocumentVersion version) {
+        StoredOperation cached = store.findCachedOperation(version.seqNo());
+        if (cached != null) {
+            return CompletableFuture.completedFuture(Optional.of(createDocument(id, version, cached)));
+        }
+        return CompletableFuture.supplyAsync(
+                () -> Optional.of(createDocument(id, version, store.findOperation(version.seqNo()))), readExecutor);
+    }
 
-private static Document createDocument(String id, DocumentVersion version, @Nullable StoredOperation operation) {
-if (operation == null || !operation.getVersion().equals(version)) {
-throw StoreException.ofUnavailableShard("seqNo=" + version.seqNo() + " was superseded and compacted during the read");
-}
-Batch batch = operation.batch();
-int index = operation.operationIndex();
-return new Document(id, batch.getRouting(index), version.seqNo(), version.term(), version.version(), new SourceReader().seek(batch, index).toByteArray());
-}
+    private static Document createDocument(String id, DocumentVersion version, @Nullable StoredOperation operation) {
+        if (operation == null || !operation.getVersion().equals(version)) {
+            throw StoreException.ofUnavailableShard(
+                    "seqNo=" + version.seqNo() + " was superseded and compacted during the read");
+        }
+        Batch batch = operation.batch();
+        int index = operation.operationIndex();
+        return new Document(
+                id,
+                batch.getRouting(index),
+                version.seqNo(),
+                version.term(),
+                version.version(),
+                new SourceReader().seek(batch, index).toByteArray());
+    }
 }

@@ -33,6 +33,14 @@ public final class ReadRouter {
         return new RoutedRead<>(shardId, parsed.nodePatterns().isEmpty() ? localFirst : parsed, read).startAttempt(0);
     }
 
+    /** Storage fails a copy that it cannot read, which makes that copy unavailable but leaves the others usable. */
+    private static StoreException classifyFailure(Throwable failure) {
+        StoreException cause = StoreException.from(failure);
+        return cause.getStatus() == 500
+                ? StoreException.ofUnavailableShard("cannot read the copy: " + cause.getReason())
+                : cause;
+    }
+
     private final class RoutedRead<T> {
         private final long deadlineMillis = ShardLoop.getMonotonicMillis() + RETRY_TIMEOUT_MILLIS;
         private final ShardId shardId;
@@ -61,8 +69,9 @@ public final class ReadRouter {
                 boolean exhausted = preference.onlyListedNodes()
                         ? attemptNumber + 1 >= nodeNames.size()
                         : ShardLoop.getMonotonicMillis() >= deadlineMillis;
-                return exhausted || StoreException.from(failure).getStatus() != 503
-                        ? CompletableFuture.failedFuture(failure)
+                StoreException cause = classifyFailure(failure);
+                return exhausted || cause.getStatus() != 503
+                        ? CompletableFuture.failedFuture(cause)
                         : Futures.runDelayed(
                                 Math.min(MAX_BACKOFF_MILLIS, 10L * attemptNumber),
                                 () -> startAttempt(attemptNumber + 1));

@@ -2,7 +2,6 @@ package io.seqstore.node.shard;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.Callback;
@@ -36,7 +35,7 @@ public final class ShardLoop implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean passScheduled = new AtomicBoolean();
     private final List<Runnable> pollers = new CopyOnWriteArrayList<>();
-    
+
     private @Nullable ShardHost host;
 
     ShardLoop(EventExecutor thread, CoalescingOutbox outbox) {
@@ -87,8 +86,6 @@ public final class ShardLoop implements Executor {
         }
         return host;
     }
-
-    
 
     /** Delivers an event, which is discarded if there is no host. */
     void notifyHost(Consumer<ShardHost> event) {

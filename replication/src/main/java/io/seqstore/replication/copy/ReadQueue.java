@@ -1,6 +1,5 @@
 package io.seqstore.replication.copy;
 
-import java.util.function.Function;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.log.CopyLog;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.Function;
 
 /**
  * The reads of one copy. Each passes a barrier that began after it, selects what to return, and waits until the global
@@ -52,20 +52,18 @@ public final class ReadQueue {
     }
 
     public void addGet(String id, Callback<Optional<StoredOperation>> callback) {
-addLookup(id, version -> log.getOperation(version.seqNo()), callback);
-}
+        addLookup(id, version -> log.getOperation(version.seqNo()), callback);
+    }
 
-/** Applies {@code mapper} to the document's live version when it is selected. */
-public <T> void addLookup(String id, Function<DocumentVersion, T> mapper, Callback<Optional<T>> callback) {
+    /** Applies {@code mapper} to the document's live version when it is selected. */
+    public <T> void addLookup(String id, Function<DocumentVersion, T> mapper, Callback<Optional<T>> callback) {
         addRead(callback, (read, _) -> {
             DocumentVersion version = log.findVersion(id);
             if (version == null) {
                 return new Selection<>(read, -1, Optional.empty());
             }
             return new Selection<>(
-                    read,
-                    version.seqNo(),
-                    version.deleted() ? Optional.empty() : Optional.of(mapper.apply(version)));
+                    read, version.seqNo(), version.deleted() ? Optional.empty() : Optional.of(mapper.apply(version)));
         });
     }
 

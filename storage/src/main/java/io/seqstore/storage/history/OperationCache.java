@@ -34,11 +34,12 @@ public final class OperationCache {
     }
 
     /** Returns null unless the operation is cached. */
-public @Nullable StoredOperation findCachedOperation(StableHistory history, long historyId, long seqNo) {
-return operations.getIfPresent(new Key(history, historyId, history.getFiles().compactedSeqNo(), seqNo));
-}
+    public @Nullable StoredOperation findCachedOperation(StableHistory history, long historyId, long seqNo) {
+        return operations.getIfPresent(
+                new Key(history, historyId, history.getFiles().compactedSeqNo(), seqNo));
+    }
 
-/** Returns an operation whose source needs no further file access, or null if the slot holds none. */
+    /** Returns an operation whose source needs no further file access, or null if the slot holds none. */
     public @Nullable StoredOperation findOperation(StableHistory history, long historyId, long seqNo)
             throws IOException {
         Key key = new Key(history, historyId, history.getFiles().compactedSeqNo(), seqNo);

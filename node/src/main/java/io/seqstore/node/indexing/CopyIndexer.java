@@ -4,7 +4,10 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.node.indexing.IndexingPool.Priority;
 import io.seqstore.node.shard.DerivedIndices;
+import io.seqstore.search.index.IndexMerger;
 import io.seqstore.search.index.IndexResources;
+import io.seqstore.search.index.IndexedRange;
+import io.seqstore.search.index.MergedSegment;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
 import io.seqstore.storage.History;
@@ -65,6 +68,10 @@ final class CopyIndexer {
     private long lastCleanNanos = System.nanoTime();
     private long retryNanos = System.nanoTime();
     private int failureCount;
+
+    /** Whether the latest segments were imported, so that the primary will need the same merges. */
+    private volatile boolean followingPrimary;
+
     private boolean corrupt;
     private boolean closed;
 
@@ -99,9 +106,9 @@ final class CopyIndexer {
     }
 
     synchronized DerivedIndices.Statistics getStatistics() {
-        // A running indexing task may have made a merge necessary that is not submitted yet.
+        // A merge that is due counts too, so that zero means idle.
         boolean merging = runningTasks.contains(TaskKind.MERGE)
-                || (opened != null && !runningTasks.isEmpty() && opened.index().needsMerge());
+                || (opened != null && opened.index().getMerger().needsMerge());
         return new DerivedIndices.Statistics(
                 opened == null ? 0 : opened.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
     }
@@ -116,14 +123,19 @@ final class CopyIndexer {
         }
         long indexedSeqNo = opened.index().getIndexedSeqNo();
         // Operations that the primary has not offered yet count in its own backlog.
-        long ownBacklog =
-                sharing.isWaitingForOffer(indexedSeqNo) ? sharing.getOfferedSeqNo() - indexedSeqNo : getBacklog();
+        long ownBacklog = sharing.isWaitingForRange(indexedSeqNo)
+                ? sharing.ranges
+                                .streamDescriptions()
+                                .mapToLong(IndexedRange::lastSeqNo)
+                                .max()
+                                .orElse(-1)
+                        - indexedSeqNo
+                : getBacklog();
         return Math.max(0, ownBacklog - exemptBacklog - 2L * opened.index().getBatchOperationCount());
     }
 
-    void handleOffer(RangeOffer offer) {
-        sharing.addOffer(offer);
-        scheduleWork();
+    CopySharing getSharing() {
+        return sharing;
     }
 
     /** Submits the tasks that are due. */
@@ -179,9 +191,7 @@ final class CopyIndexer {
         }
         boolean late = System.nanoTime() - lastCleanNanos > settings.maxDelay().toNanos();
         scheduleIndexing(current, stableSeqNo, late);
-        if (mergeWaiters.hasWaiterUpTo(indexedSeqNo) || index.needsMerge()) {
-            submitTask(TaskKind.MERGE, pool.getExecutor(Priority.BACKGROUND), () -> mergeSegments(index));
-        }
+        scheduleMerge(current, indexedSeqNo);
         if (commitWaiters.hasWaiterUpTo(indexedSeqNo)
                 || (late && index.hasUncommittedChanges())
                 || indexedSeqNo - index.getCommittedSeqNo() >= index.getBatchOperationCount()) {
@@ -195,18 +205,39 @@ final class CopyIndexer {
         long backlog = stableSeqNo - indexedSeqNo;
         boolean due = backlog >= index.getBatchOperationCount() || (late && indexedSeqNo == index.getCommittedSeqNo());
         if (!due) {
-            sharing.restartWaiting();
+            sharing.ranges.restartTimeout();
         }
-        RangeOffer offer = sharing.findNextOffer(Math.max(indexedSeqNo, current.minimumVisibleSeqNo()));
-        boolean gapBeforeOffer = offer != null && offer.range().firstSeqNo() > indexedSeqNo + 1;
-        long limitSeqNo = offer != null && gapBeforeOffer ? offer.range().firstSeqNo() - 1 : Long.MAX_VALUE;
+        long lastUnusableSeqNo = Math.max(indexedSeqNo, current.minimumVisibleSeqNo());
+        sharing.ranges.removeOffers(offer -> offer.description().firstSeqNo() <= lastUnusableSeqNo);
+        SegmentOffer<IndexedRange> offer = sharing.ranges.peekOffer();
+        boolean gapBeforeOffer = offer != null && offer.description().firstSeqNo() > indexedSeqNo + 1;
+        long limitSeqNo = offer != null && gapBeforeOffer ? offer.description().firstSeqNo() - 1 : Long.MAX_VALUE;
         boolean flushing = commitWaiters.hasWaiterUpTo(stableSeqNo) && !commitWaiters.hasWaiterUpTo(indexedSeqNo);
-        if (offer != null && !gapBeforeOffer && offer.range().lastSeqNo() <= stableSeqNo) {
-            submitIndexing(current, pool.getTransferExecutor(), () -> sharing.importRange(offer, index));
+        if (offer != null && !gapBeforeOffer && offer.description().lastSeqNo() <= stableSeqNo) {
+            submitIndexing(current, pool.getTransferExecutor(), () -> importRange(index, offer));
         } else if (index.getCorruption() != null || (backlog >= 0 && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
             submitIndexing(current, pool.getExecutor(Priority.REFRESH), () -> indexBacklog(index, limitSeqNo));
-        } else if (backlog > 0 && (gapBeforeOffer || flushing || (due && !sharing.isWaitingForOffer(indexedSeqNo)))) {
+        } else if (backlog > 0 && (gapBeforeOffer || flushing || (due && !sharing.isWaitingForRange(indexedSeqNo)))) {
             submitIndexing(current, pool.getExecutor(Priority.BACKGROUND), () -> indexBacklog(index, limitSeqNo));
+        }
+    }
+
+    private void scheduleMerge(OpenIndex current, long indexedSeqNo) {
+        IndexMerger merger = current.index().getMerger();
+        boolean due = merger.needsMerge();
+        if (!due) {
+            sharing.merges.restartTimeout();
+        }
+        SegmentOffer<MergedSegment> offer = sharing.merges.peekOffer();
+        if (offer != null
+                && indexedSeqNo >= Math.max(offer.description().minimumSeqNo(), current.minimumVisibleSeqNo())) {
+            submitTask(
+                    TaskKind.MERGE,
+                    pool.getTransferExecutor(),
+                    () -> sharing.merges.importOffer(offer, files -> merger.importMerge(offer.description(), files)));
+        } else if (mergeWaiters.hasWaiterUpTo(indexedSeqNo)
+                || (due && !(followingPrimary && sharing.isWaitingForMerge()))) {
+            submitTask(TaskKind.MERGE, pool.getExecutor(Priority.BACKGROUND), () -> mergeSegments(current));
         }
     }
 
@@ -263,7 +294,13 @@ final class CopyIndexer {
         lease.advanceTo(index.index().getCommittedSeqNo());
     }
 
+    private void importRange(ShardIndex index, SegmentOffer<IndexedRange> offer) throws IOException {
+        followingPrimary = true;
+        sharing.ranges.importOffer(offer, files -> index.importRange(offer.description(), files));
+    }
+
     private void indexBacklog(ShardIndex index, long limitSeqNo) throws IOException {
+        followingPrimary = false;
         long maxOperationCount =
                 (long) ((MAX_BATCHES_PER_TASK + pool.getIdleThreadCount()) * index.getBatchOperationCount());
         index.indexOperations(Math.min(
@@ -285,13 +322,14 @@ final class CopyIndexer {
         }
     }
 
-    private void mergeSegments(ShardIndex index) throws IOException {
+    private void mergeSegments(OpenIndex current) throws IOException {
+        ShardIndex index = current.index();
         long indexedSeqNo = index.getIndexedSeqNo();
         if (mergeWaiters.hasWaiterUpTo(indexedSeqNo)) {
-            index.forceMerge();
+            index.getMerger().forceMerge();
             mergeWaiters.completeUpTo(indexedSeqNo, index);
         } else {
-            index.mergeSegments();
+            sharing.mergeSegments(current);
         }
     }
 

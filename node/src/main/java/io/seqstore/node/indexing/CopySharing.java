@@ -3,31 +3,29 @@ package io.seqstore.node.indexing;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
-import io.seqstore.search.index.SealedRange;
-import io.seqstore.search.index.ShardIndex;
+import io.seqstore.search.index.ExportedSegments;
+import io.seqstore.search.index.IndexedRange;
+import io.seqstore.search.index.MergedSegment;
+import io.seqstore.search.index.segment.SegmentInfo;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One copy's part in sharing segments. A primary offers what it indexed; an in-sync replica imports that instead of
  * repeating the work. The role only saves CPU: any copy of one history builds an equivalent index. Thread-safe.
  */
 final class CopySharing {
-    /** A replica indexes its due operations itself if no offer arrives for this long. */
-    private static final long OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    private static final int MAX_QUEUED_OFFERS = 64;
+    final OfferQueue<IndexedRange> ranges;
+    final OfferQueue<MergedSegment> merges;
 
     private final ShardId shardId;
     private final long historyId;
     private final Peers peers;
     private final SegmentExchange exchange;
     private final boolean enabled;
-    private final ArrayDeque<RangeOffer> offers = new ArrayDeque<>();
+
     private List<String> replicaNodes = List.of();
     private boolean inSync;
     private boolean importing;
@@ -35,14 +33,14 @@ final class CopySharing {
     /** A returning copy receives operations only, so it imports no range that begins at or below this number. */
     private long caughtUpSeqNo = -1;
 
-    private long waitStartNanos = System.nanoTime();
-
     CopySharing(ShardId shardId, long historyId, Peers peers, SegmentExchange exchange, boolean enabled) {
         this.peers = peers;
         this.shardId = shardId;
         this.historyId = historyId;
         this.exchange = exchange;
         this.enabled = enabled;
+        ranges = new OfferQueue<>(exchange);
+        merges = new OfferQueue<>(exchange);
     }
 
     synchronized void updateRole(long stableSeqNo) {
@@ -63,7 +61,8 @@ final class CopySharing {
                         .filter(name -> !name.equals(localNodeName))
                         .toList()
                 : List.of();
-        offers.removeIf(offer -> !inSync || !inSyncNodes.contains(offer.nodeName()));
+        ranges.removeOffers(offer -> !inSync || !inSyncNodes.contains(offer.nodeName()));
+        merges.removeOffers(offer -> !inSync || !inSyncNodes.contains(offer.nodeName()));
     }
 
     synchronized boolean isInSync() {
@@ -72,58 +71,60 @@ final class CopySharing {
 
     /** Ends the index's current range, and offers it if this copy is a primary with replicas. */
     void sealRange(OpenIndex opened) throws IOException {
-        SealedRange sealed = opened.index().sealRange();
-        List<String> receivers = getReplicaNodes();
-        if (sealed != null && !receivers.isEmpty() && sealed.getRange().firstSeqNo() > opened.minimumVisibleSeqNo()) {
-            exchange.offerRange(shardId, historyId, sealed, receivers);
-        } else if (sealed != null) {
-            sealed.close();
+        ExportedSegments<IndexedRange> sealed = opened.index().sealRange();
+        if (sealed != null) {
+            List<String> receivers =
+                    getReceivers(opened, sealed.getDescription().firstSeqNo());
+            exchange.offerSegments(
+                    MessageTypes.RANGE_OFFER, shardId, historyId, sealed, IndexedRange::writeTo, receivers);
         }
     }
 
-    private synchronized List<String> getReplicaNodes() {
-        return replicaNodes;
-    }
-
-    synchronized void addOffer(RangeOffer offer) {
-        if (importing
-                && offer.historyId() == historyId
-                && offer.range().firstSeqNo() > caughtUpSeqNo
-                && offers.size() < MAX_QUEUED_OFFERS) {
-            offers.add(offer);
-        }
-    }
-
-    /** Returns the first offer that begins after {@code indexedSeqNo}, and forgets the earlier ones. */
-    synchronized @Nullable RangeOffer findNextOffer(long indexedSeqNo) {
-        offers.removeIf(offer -> offer.range().firstSeqNo() <= indexedSeqNo);
-        return offers.peek();
-    }
-
-    synchronized long getOfferedSeqNo() {
-        return offers.isEmpty() ? -1 : offers.getLast().range().lastSeqNo();
-    }
-
-    /** Makes one attempt to import {@code offer}. */
-    void importRange(RangeOffer offer, ShardIndex index) throws IOException {
-        try {
-            if (index.importRange(offer.range(), (file, target) -> exchange.fetchFile(offer, file, target))) {
-                restartWaiting();
+    /** Runs one merge, and offers the result if this copy is a primary with replicas. */
+    void mergeSegments(OpenIndex opened) throws IOException {
+        opened.index().getMerger().mergeSegments(merged -> {
+            SegmentInfo info = merged.getDescription().file().info();
+            exchange.offerSegments(
+                    MessageTypes.MERGE_OFFER,
+                    shardId,
+                    historyId,
+                    merged,
+                    MergedSegment::writeTo,
+                    getReceivers(opened, info.firstSeqNo()));
+            if (merged.getDescription().minimumSeqNo() > info.lastSeqNo()) {
+                sealRange(opened);
             }
-        } finally {
-            synchronized (this) {
-                offers.remove(offer);
-            }
+        });
+    }
+
+    synchronized void addRangeOffer(SegmentOffer<IndexedRange> offer) {
+        if (offer.historyId() == historyId && isImporting(offer.description().firstSeqNo())) {
+            ranges.addOffer(offer);
         }
     }
 
-    /** Call it whenever no operations are due. */
-    synchronized void restartWaiting() {
-        waitStartNanos = System.nanoTime();
+    synchronized void addMergeOffer(SegmentOffer<MergedSegment> offer) {
+        if (offer.historyId() == historyId
+                && isImporting(offer.description().file().info().firstSeqNo())) {
+            merges.addOffer(offer);
+        }
     }
 
     /** Returns whether the operations after {@code indexedSeqNo} should be left to the primary for now. */
-    synchronized boolean isWaitingForOffer(long indexedSeqNo) {
-        return importing && indexedSeqNo >= caughtUpSeqNo && System.nanoTime() - waitStartNanos < OFFER_TIMEOUT_NANOS;
+    synchronized boolean isWaitingForRange(long indexedSeqNo) {
+        return isImporting(indexedSeqNo + 1) && ranges.isWaiting();
+    }
+
+    synchronized boolean isWaitingForMerge() {
+        return importing && merges.isWaiting();
+    }
+
+    private boolean isImporting(long firstSeqNo) {
+        return importing && firstSeqNo > caughtUpSeqNo;
+    }
+
+    /** Segments that were built from compacted history lack documents that another copy may still show. */
+    private synchronized List<String> getReceivers(OpenIndex opened, long firstSeqNo) {
+        return firstSeqNo > opened.minimumVisibleSeqNo() ? replicaNodes : List.of();
     }
 }

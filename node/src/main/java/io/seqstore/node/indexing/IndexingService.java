@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
@@ -35,7 +36,11 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         this.peers = peers;
         settings = IndexingSettings.from(nodeSettings);
         pool = new IndexingPool(settings.threadCount());
-        exchange = new SegmentExchange(peers, pool.getTransferExecutor(), this::handleOffer);
+        exchange = new SegmentExchange(
+                peers,
+                pool.getTransferExecutor(),
+                offer -> handleOffer(offer, CopySharing::addRangeOffer),
+                offer -> handleOffer(offer, CopySharing::addMergeOffer));
         timer.scheduleWithFixedDelay(this::handleTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -110,10 +115,11 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         }
     }
 
-    private void handleOffer(RangeOffer offer) {
+    private <T> void handleOffer(SegmentOffer<T> offer, BiConsumer<CopySharing, SegmentOffer<T>> receiver) {
         CopyIndexer indexer = indexers.get(offer.shardId());
         if (indexer != null) {
-            indexer.handleOffer(offer);
+            receiver.accept(indexer.getSharing(), offer);
+            indexer.scheduleWork();
         }
     }
 

@@ -6,8 +6,10 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
-import io.seqstore.search.index.IndexedRange.SegmentFile;
-import io.seqstore.search.index.SealedRange;
+import io.seqstore.search.index.ExportedSegments;
+import io.seqstore.search.index.IndexedRange;
+import io.seqstore.search.index.MergedSegment;
+import io.seqstore.search.index.SegmentFile;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
@@ -20,12 +22,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.lucene.util.IOUtils;
 
 /**
- * Moves built segments between nodes. A primary offers each sealed range to its replicas, which fetch the files in
- * chunks. Nothing is retried or acknowledged: a replica that misses a range indexes it from its own operations.
+ * Moves built segments between nodes. A primary offers each sealed range and each merge to its replicas, which fetch the files in
+ * chunks. Nothing is retried or acknowledged: a replica that misses an offer does the work itself.
  */
 final class SegmentExchange implements AutoCloseable {
     private static final int CHUNK_BYTES = 448 << 10;
@@ -33,38 +37,49 @@ final class SegmentExchange implements AutoCloseable {
     private static final Duration OFFER_LIFETIME = Duration.ofSeconds(20);
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(2);
 
-    private record OfferedRange(ShardId shardId, SealedRange range, long expiryNanos) {}
+    private record OpenOffer(ShardId shardId, ExportedSegments<?> segments, long expiryNanos) {}
 
     private final Peers peers;
-    private final Queue<OfferedRange> offeredRanges = new ConcurrentLinkedQueue<>();
+    private final Queue<OpenOffer> openOffers = new ConcurrentLinkedQueue<>();
 
     /** {@code executor} runs the handlers, which may block on the disk. */
-    SegmentExchange(Peers peers, Executor executor, Consumer<RangeOffer> offerConsumer) {
+    SegmentExchange(
+            Peers peers,
+            Executor executor,
+            Consumer<SegmentOffer<IndexedRange>> rangeConsumer,
+            Consumer<SegmentOffer<MergedSegment>> mergeConsumer) {
         this.peers = peers;
-        peers.getTransport()
-                .registerHandler(
-                        MessageTypes.SEGMENT_OFFER,
-                        message -> executor.execute(() -> {
-                            if (message.getPayload().readVarInt() == SegmentData.FORMAT_VERSION) {
-                                offerConsumer.accept(RangeOffer.readFrom(message.getPayload()));
-                            }
-                        }));
+        registerOfferHandler(MessageTypes.RANGE_OFFER, IndexedRange::readFrom, rangeConsumer);
+        registerOfferHandler(MessageTypes.MERGE_OFFER, MergedSegment::readFrom, mergeConsumer);
         peers.registerHandler(
                 MessageTypes.SEGMENT_CHUNK,
                 request -> CompletableFuture.supplyAsync(() -> readChunk(request), executor));
     }
 
-    /** Takes over {@code range}, and closes it when the offer expires. */
-    void offerRange(ShardId shardId, long historyId, SealedRange range, List<String> replicaNodes) {
-        offeredRanges.add(new OfferedRange(shardId, range, System.nanoTime() + OFFER_LIFETIME.toNanos()));
-        WireWriter message = new WireWriter().writeVarInt(SegmentData.FORMAT_VERSION);
-        new RangeOffer(peers.getLocalNodeName(), shardId, historyId, range.getRange()).writeTo(message);
-        replicaNodes.forEach(
-                nodeName -> peers.sendMessage(nodeName, Lane.RECOVERY, MessageTypes.SEGMENT_OFFER, message));
+    /** Takes over {@code segments}, and closes them when the offer expires. */
+    <T> void offerSegments(
+            int messageType,
+            ShardId shardId,
+            long historyId,
+            ExportedSegments<T> segments,
+            BiConsumer<T, WireWriter> encoder,
+            List<String> receivers)
+            throws IOException {
+        if (receivers.isEmpty()) {
+            segments.close();
+            return;
+        }
+        openOffers.add(new OpenOffer(shardId, segments, System.nanoTime() + OFFER_LIFETIME.toNanos()));
+        WireWriter message = new WireWriter()
+                .writeVarInt(SegmentData.FORMAT_VERSION)
+                .writeShardId(shardId)
+                .writeLong(historyId);
+        encoder.accept(segments.getDescription(), message);
+        receivers.forEach(nodeName -> peers.sendMessage(nodeName, Lane.RECOVERY, messageType, message));
     }
 
     /** Blocks until the file is copied. Throws a status 503 error if the offering node does not deliver it. */
-    void fetchFile(RangeOffer offer, SegmentFile file, OutputStream target) throws IOException {
+    void fetchFile(SegmentOffer<?> offer, SegmentFile file, OutputStream target) throws IOException {
         for (int offset = 0; offset < file.sizeBytes(); offset += CHUNK_BYTES) {
             int length = Math.min(CHUNK_BYTES, file.sizeBytes() - offset);
             WireWriter request = new WireWriter()
@@ -85,8 +100,8 @@ final class SegmentExchange implements AutoCloseable {
     }
 
     void expireOffers() {
-        int excessCount = offeredRanges.size() - MAX_OFFER_COUNT;
-        for (OfferedRange offered : offeredRanges) {
+        int excessCount = openOffers.size() - MAX_OFFER_COUNT;
+        for (OpenOffer offered : openOffers) {
             if (excessCount-- > 0 || System.nanoTime() - offered.expiryNanos > 0) {
                 withdrawOffer(offered);
             }
@@ -95,12 +110,23 @@ final class SegmentExchange implements AutoCloseable {
 
     @Override
     public void close() {
-        offeredRanges.forEach(this::withdrawOffer);
+        openOffers.forEach(this::withdrawOffer);
     }
 
-    private void withdrawOffer(OfferedRange offered) {
-        if (offeredRanges.remove(offered)) {
-            IOUtils.closeWhileHandlingException(offered.range);
+    private <T> void registerOfferHandler(
+            int messageType, Function<WireReader, T> decoder, Consumer<SegmentOffer<T>> consumer) {
+        peers.getTransport().registerHandler(messageType, message -> {
+            WireReader reader = message.getPayload();
+            if (reader.readVarInt() == SegmentData.FORMAT_VERSION) {
+                consumer.accept(new SegmentOffer<>(
+                        message.getSender(), reader.readShardId(), reader.readLong(), decoder.apply(reader)));
+            }
+        });
+    }
+
+    private void withdrawOffer(OpenOffer offered) {
+        if (openOffers.remove(offered)) {
+            IOUtils.closeWhileHandlingException(offered.segments);
         }
     }
 
@@ -111,8 +137,8 @@ final class SegmentExchange implements AutoCloseable {
         int length = Math.min(CHUNK_BYTES, request.readVarInt());
         WireWriter chunk = new WireWriter(length);
         try {
-            for (OfferedRange offered : offeredRanges) {
-                if (offered.shardId.equals(shardId) && offered.range.readBytes(fileName, offset, length, chunk)) {
+            for (OpenOffer offered : openOffers) {
+                if (offered.shardId.equals(shardId) && offered.segments.readBytes(fileName, offset, length, chunk)) {
                     return chunk;
                 }
             }

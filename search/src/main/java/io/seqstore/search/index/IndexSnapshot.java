@@ -36,6 +36,14 @@ final class IndexSnapshot extends MultiReader {
                 .toList();
     }
 
+    /** Returns the segments whose ranges lie within the inclusive range. */
+    List<SegmentLeaf> getSegmentsWithin(long firstSeqNo, long lastSeqNo) {
+        return segments.stream()
+                .filter(segment -> segment.getInfo().firstSeqNo() >= firstSeqNo
+                        && segment.getInfo().lastSeqNo() <= lastSeqNo)
+                .toList();
+    }
+
     Set<String> getFileNames() {
         return segments.stream().map(segment -> segment.getInfo().fileName()).collect(Collectors.toSet());
     }

@@ -2,7 +2,6 @@ package io.seqstore.search.index;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
 import java.util.Arrays;
@@ -12,7 +11,7 @@ import java.util.List;
  * The effect of an inclusive range of operations on a search index. Another copy of the same history can apply it in
  * place of indexing the range.
  *
- * @param deletedSeqNos the versions that the range superseded, in ascending order
+ * @param deletedSeqNos the versions that the range superseded
  * @param dynamicFields all dynamic fields at the end of the range
  */
 public record IndexedRange(
@@ -21,23 +20,18 @@ public record IndexedRange(
         List<SegmentFile> files,
         long[] deletedSeqNos,
         List<FieldMapping> dynamicFields) {
-    public record SegmentFile(SegmentInfo info, int sizeBytes) {}
 
     public static IndexedRange readFrom(WireReader reader) {
         long firstSeqNo = reader.readVarLong();
         long lastSeqNo = reader.readVarLong();
-        List<SegmentFile> files =
-                reader.readList(input -> new SegmentFile(SegmentInfo.readFrom(input), input.readVarInt()));
+        List<SegmentFile> files = reader.readList(SegmentFile::readFrom);
         long[] deletedSeqNos = new long[reader.readVarInt()];
         Arrays.setAll(deletedSeqNos, _ -> lastSeqNo - reader.readVarLong());
         return new IndexedRange(firstSeqNo, lastSeqNo, files, deletedSeqNos, FieldCatalog.readFields(reader));
     }
 
     public void writeTo(WireWriter writer) {
-        writer.writeVarLong(firstSeqNo).writeVarLong(lastSeqNo).writeCollection(files, (file, output) -> {
-            file.info.writeTo(output);
-            output.writeVarInt(file.sizeBytes);
-        });
+        writer.writeVarLong(firstSeqNo).writeVarLong(lastSeqNo).writeCollection(files, SegmentFile::writeTo);
         writer.writeVarInt(deletedSeqNos.length);
         Arrays.stream(deletedSeqNos).forEach(seqNo -> writer.writeVarLong(lastSeqNo - seqNo));
         FieldCatalog.writeFields(dynamicFields, writer);

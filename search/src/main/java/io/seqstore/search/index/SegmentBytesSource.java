@@ -3,8 +3,8 @@ package io.seqstore.search.index;
 import java.io.IOException;
 import java.io.OutputStream;
 
-/** Provides the segment files of another copy's {@link IndexedRange}. */
+/** Provides the segment files that another copy exported. */
 public interface SegmentBytesSource {
     /** Throws a status 503 error if the file is unavailable. An {@link IOException} means that {@code target} failed. */
-    void copyFile(IndexedRange.SegmentFile file, OutputStream target) throws IOException;
+    void copyFile(SegmentFile file, OutputStream target) throws IOException;
 }

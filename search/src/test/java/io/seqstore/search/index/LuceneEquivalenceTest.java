@@ -53,10 +53,10 @@ class LuceneEquivalenceTest {
                             "id" + id, overwrite && random.nextBoolean() ? null : documents.createDocument());
                 }
                 index.indexOperations(history.getMaxSeqNo());
-                index.mergeSegments();
+                index.getMerger().mergeSegments();
             }
             if (overwritePercent > 0 || refreshCount < 10) {
-                index.forceMerge(); // Scores count deleted documents until a merge removes them.
+                index.getMerger().forceMerge(); // Scores count deleted documents until a merge removes them.
             }
             try (SearchView view = index.acquireView();
                     DirectoryReader expected = indexWithLucene(history)) {

@@ -43,7 +43,7 @@ class ShardIndexTest {
             index.indexOperations(appendOperations(500));
             index.commit();
             index.indexOperations(appendOperations(500));
-            index.forceMerge();
+            index.getMerger().forceMerge();
         }
         try (ShardIndex index = openIndex("copy")) {
             assertThat(index.getIndexedSeqNo()).isEqualTo(499);
@@ -58,7 +58,7 @@ class ShardIndexTest {
         AtomicBoolean finished = new AtomicBoolean();
         try (ShardIndex index = openIndex("copy");
                 ExecutorService executor = Executors.newCachedThreadPool()) {
-            List<Future<Object>> tasks = Stream.<IORunnable>of(index::forceMerge, index::commit)
+            List<Future<Object>> tasks = Stream.<IORunnable>of(index.getMerger()::forceMerge, index::commit)
                     .map(task -> executor.submit(() -> {
                         while (!finished.get()) {
                             task.run();
@@ -89,7 +89,7 @@ class ShardIndexTest {
         try (ShardIndex index = openIndex("copy")) {
             for (int round = 0; round < 600; round++) {
                 index.indexOperations(history.appendOperation("id" + round, "{}"));
-                index.mergeSegments();
+                index.getMerger().mergeSegments();
             }
             assertThat(listFiles("copy")).hasSizeLessThan(13);
         }
@@ -122,19 +122,51 @@ class ShardIndexTest {
             for (int round = 0; round < 20; round++) {
                 for (int remaining = 1 + random.nextInt(20); remaining > 0; remaining--) {
                     primary.indexOperations(appendOperations(40));
-                    primary.mergeSegments();
+                    primary.getMerger().mergeSegments();
                 }
-                try (SealedRange sealed = primary.sealRange()) {
-                    primary.forceMerge();
+                try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
+                    primary.getMerger().forceMerge();
                     if (round % 3 == 2) {
-                        replica.indexOperations(sealed.getRange().firstSeqNo());
+                        replica.indexOperations(sealed.getDescription().firstSeqNo());
                     }
                     assertThat(importRange(sealed, replica)).isEqualTo(round % 3 != 2);
                 }
                 replica.indexOperations(history.getMaxSeqNo());
-                replica.mergeSegments();
+                replica.getMerger().mergeSegments();
                 assertLiveDocuments(replica);
             }
+        }
+    }
+
+    @Test
+    void importsAMergeWhoseBoundariesDiffer() throws IOException {
+        try (ShardIndex primary = openIndex("primary");
+                ShardIndex replica = openIndex("replica")) {
+            for (int round = 0; round < 12; round++) {
+                primary.indexOperations(appendOperations(40));
+                replica.indexOperations(history.getMaxSeqNo() - 15);
+            }
+            primary.sealRange().close();
+            List<ExportedSegments<MergedSegment>> exports = new ArrayList<>();
+            primary.getMerger().mergeSegments(exports::add);
+
+            try (ExportedSegments<MergedSegment> merged = exports.getFirst()) {
+                assertThat(replica.getMerger().importMerge(merged.getDescription(), createBytesSource(merged)))
+                        .isFalse();
+                replica.indexOperations(appendOperations(40));
+                assertThat(replica.getMerger().importMerge(merged.getDescription(), createBytesSource(merged)))
+                        .isTrue();
+                assertThat(replica.getMerger().importMerge(merged.getDescription(), createBytesSource(merged)))
+                        .isFalse();
+            }
+
+            assertThat(listFiles("replica")).hasSize(2);
+            assertThat(replica.sealRange()).isNull();
+            assertLiveDocuments(replica);
+            replica.indexOperations(appendOperations(400));
+            assertLiveDocuments(replica);
+            replica.getMerger().forceMerge();
+            assertLiveDocuments(replica);
         }
     }
 
@@ -143,8 +175,8 @@ class ShardIndexTest {
         try (ShardIndex primary = openIndex("primary");
                 ShardIndex replica = openIndex("replica")) {
             primary.indexOperations(appendOperations(40));
-            try (SealedRange sealed = primary.sealRange()) {
-                assertThatThrownBy(() -> replica.importRange(sealed.getRange(), (_, target) -> {
+            try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
+                assertThatThrownBy(() -> replica.importRange(sealed.getDescription(), (_, target) -> {
                             target.write(1);
                             throw StoreException.ofUnavailableShard("disconnected");
                         }))
@@ -161,7 +193,7 @@ class ShardIndexTest {
             index.indexOperations(appendOperations(40));
             index.sealRange().close();
             index.indexOperations(appendOperations(40));
-            index.forceMerge();
+            index.getMerger().forceMerge();
 
             assertThat(index.sealRange()).isNull();
         }
@@ -197,7 +229,7 @@ class ShardIndexTest {
                                 () -> {
                                     try (ShardIndex index = openIndex("copy")) {
                                         assertLiveDocuments(index);
-                                        index.forceMerge();
+                                        index.getMerger().forceMerge();
                                     }
                                 },
                                 "%s at offset=%d",
@@ -214,15 +246,19 @@ class ShardIndexTest {
         return new ShardIndex(directory.resolve(name), history, new IndexResources(1 << 20, ForkJoinPool.commonPool()));
     }
 
-    private static boolean importRange(SealedRange sealed, ShardIndex replica) throws IOException {
+    private static boolean importRange(ExportedSegments<IndexedRange> sealed, ShardIndex replica) throws IOException {
         WireWriter offer = new WireWriter();
-        sealed.getRange().writeTo(offer);
-        return replica.importRange(IndexedRange.readFrom(offer.toReader()), (file, target) -> {
+        sealed.getDescription().writeTo(offer);
+        return replica.importRange(IndexedRange.readFrom(offer.toReader()), createBytesSource(sealed));
+    }
+
+    private static SegmentBytesSource createBytesSource(ExportedSegments<?> exported) {
+        return (file, target) -> {
             WireWriter bytes = new WireWriter();
-            assertThat(sealed.readBytes(file.info().fileName(), 0, file.sizeBytes(), bytes))
+            assertThat(exported.readBytes(file.info().fileName(), 0, file.sizeBytes(), bytes))
                     .isTrue();
             target.write(bytes.toByteArray());
-        });
+        };
     }
 
     /** Overwrites and deletes random ids, and returns the last sequence number. */

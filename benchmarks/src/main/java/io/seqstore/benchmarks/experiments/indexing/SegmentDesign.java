@@ -18,8 +18,8 @@ final class SegmentDesign implements IndexDesign {
     @Override
     public void indexRange(long firstSeqNo, long lastSeqNo) throws IOException {
         index.indexOperations(lastSeqNo);
-        while (index.needsMerge()) {
-            index.mergeSegments();
+        while (index.getMerger().needsMerge()) {
+            index.getMerger().mergeSegments();
         }
     }
 

@@ -73,9 +73,13 @@ public final class IndexDirectory {
         }
     }
 
+    public boolean hasFile(String fileName) {
+        return Files.exists(path.resolve(fileName));
+    }
+
     /** Returns null if the file does not exist. */
     public byte @Nullable [] readFile(String fileName) throws IOException {
-        return Files.exists(path.resolve(fileName)) ? Files.readAllBytes(path.resolve(fileName)) : null;
+        return hasFile(fileName) ? Files.readAllBytes(path.resolve(fileName)) : null;
     }
 
     /** Replaces the file atomically and durably. */

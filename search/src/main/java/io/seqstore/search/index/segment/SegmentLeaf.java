@@ -8,6 +8,7 @@ import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import org.apache.lucene.index.DocValuesSkipper;
@@ -61,19 +62,46 @@ public final class SegmentLeaf extends PlainLeafReader {
         if (start == end) {
             return documents;
         }
-        ColumnReader column = new ColumnReader(
-                segment.data, Objects.requireNonNull(findField(SEQ_NO_FIELD)).values());
+        FieldEntry.Column seqNoColumn = getSeqNoColumn();
+        ColumnReader column = new ColumnReader(segment.data, seqNoColumn);
         int count = 0;
         int document = 0;
         for (int index = start; index < end; index++) {
             // Each later document has a higher seqNo, which gives a bound that is exact in a segment without gaps.
-            long lowerBound = maxDoc() - 1 - (segment.info.lastSeqNo() - seqNos[index]);
+            long lowerBound = maxDoc() - 1 - (seqNoColumn.maximum() - seqNos[index]);
             document = column.findCeilingIndex((int) Math.max(document, lowerBound), seqNos[index]);
             if (document < maxDoc() && column.getValue(document) == seqNos[index]) {
                 documents[count++] = document;
             }
         }
         return Arrays.copyOf(documents, count);
+    }
+
+    /** Returns the documents that are not live in {@code others}, all of whose live documents this segment must have. */
+    public int[] findDocumentsMissingFrom(List<SegmentLeaf> others) {
+        int[] missing = new int
+                [maxDoc() - others.stream().mapToInt(SegmentLeaf::numDocs).sum()];
+        if (missing.length == 0) {
+            return missing;
+        }
+        ColumnReader seqNos = new ColumnReader(segment.data, getSeqNoColumn());
+        int missingCount = 0;
+        int document = 0;
+        for (SegmentLeaf other : others) {
+            ColumnReader otherSeqNos = new ColumnReader(other.segment.data, other.getSeqNoColumn());
+            for (int otherDocument = 0; otherDocument < other.maxDoc(); otherDocument++) {
+                if (other.liveDocuments == null || other.liveDocuments.get(otherDocument)) {
+                    while (seqNos.getValue(document) != otherSeqNos.getValue(otherDocument)) {
+                        missing[missingCount++] = document++;
+                    }
+                    document++;
+                }
+            }
+        }
+        while (document < maxDoc()) {
+            missing[missingCount++] = document++;
+        }
+        return missing;
     }
 
     /** Returns a new reference to a reader in which {@code documents} are deleted too. */
@@ -164,6 +192,10 @@ public final class SegmentLeaf extends PlainLeafReader {
     @Nullable
     FieldEntry findField(String name) {
         return segment.getFields().entries().get(name);
+    }
+
+    private FieldEntry.Column getSeqNoColumn() {
+        return Objects.requireNonNull(findField(SEQ_NO_FIELD)).values();
     }
 
     private <T> @Nullable T openField(String name, FieldLayout layout, BiFunction<SegmentData, FieldEntry, T> factory) {

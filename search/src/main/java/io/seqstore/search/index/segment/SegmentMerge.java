@@ -1,6 +1,5 @@
 package io.seqstore.search.index.segment;
 
-import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.search.index.format.DocumentMap;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldMerger;
@@ -10,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** One merge of adjacent segments. It keeps the order of documents, and drops those that are deleted at its start. */
@@ -37,21 +35,6 @@ public final class SegmentMerge {
         return documentCount == 0
                 ? null
                 : directory.writeSegment(documentCount, firstSeqNo, lastSeqNo, this::writeFields);
-    }
-
-    /** Given the inputs' current readers, returns the merged documents that were deleted while the merge ran. */
-    public int[] findNewDeletions(List<SegmentLeaf> currentInputs) throws IOException {
-        IntArrayList deletions = new IntArrayList();
-        for (int index = 0; index < inputs.size(); index++) {
-            FixedBitSet currentLiveDocuments = currentInputs.get(index).liveDocuments;
-            if (currentLiveDocuments != null) {
-                DocumentMap documentMap = documentMaps.get(index);
-                FixedBitSet deleted = inputs.get(index).copyLiveDocuments();
-                deleted.andNot(currentLiveDocuments);
-                deleted.forEach(0, deleted.length(), 0, document -> deletions.add(documentMap.mapDocument(document)));
-            }
-        }
-        return deletions.toArray();
     }
 
     private void writeFields(SegmentWriter writer) throws IOException {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The validated settings of an index. Every key starts with {@code index.}. Immutable. */
@@ -47,15 +48,16 @@ public final class IndexSettings {
     private static final String PREFIX = "index.";
 
     /** Elasticsearch settings that are stored without validation. */
-    private static final java.util.regex.Pattern STORED_KEYS = java.util.regex.Pattern.compile(
+    private static final Pattern STORED_KEYS = Pattern.compile(
             "index\\.(max_\\w+|codec|priority|format|mode|gc_deletes|auto_expand_replicas|compound_format"
                     + "|number_of_routing_shards|load_fixed_bitset_filters_eagerly|(analysis|analyze|append_only|allocation"
                     + "|codec|fielddata|highlight|indexing|lifecycle|mapping|merge|queries|query|replication|requests"
                     + "|routing|search|shard|soft_deletes|sort|store|translog|write)\\..+)");
 
     /** Elasticsearch settings that would change results, and are accepted only when they are switched off. */
-    private static final java.util.regex.Pattern UNSUPPORTED_KEYS = java.util.regex.Pattern.compile(
-            "index\\.(default_pipeline|final_pipeline|blocks\\..+|analysis\\.analyzer\\.default(_search)?\\..+)");
+    private static final Pattern UNSUPPORTED_KEYS =
+            Pattern.compile("index\\.(default_pipeline|final_pipeline|lifecycle\\.(parse_)?origination_date|"
+                    + "blocks\\..+|analysis\\.analyzer\\.default(_search)?\\..+)");
 
     private final SortedMap<String, String> values;
     private final int shardCount;

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Routes the {@code _cat} endpoints, and builds the tables about the cluster, its nodes and its aliases. */
 public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, NodeStatistics nodeStatistics) {
@@ -87,6 +88,11 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     }
 
     public void register(Router router) {
+        router.addRoute(Privilege.AUTHENTICATED, "GET", "/_cat")
+                .handleBlocking(request -> RestResponse.ofText(
+                        200,
+                        Stream.of("aliases", "health", "indices", "master", "nodes", "recovery", "shards")
+                                .collect(Collectors.joining("\n/_cat/", "/_cat/", "\n"))));
         addTableRoute(router, Privilege.AUTHENTICATED, "/_cat/health").handleBlocking(this::renderHealth);
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/nodes")
                 .acceptParameters("full_id")

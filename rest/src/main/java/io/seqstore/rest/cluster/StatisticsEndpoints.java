@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
@@ -101,13 +102,20 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                     case "_all" -> "*";
                     case "_local" -> node.getName();
                     case "_master" -> requireNonNullElse(node.getController().getLeaderName(), "");
-                    case String attribute
-                    when attribute.contains(":") ->
-                        throw StoreException.ofIllegalArgument("node selector [" + attribute + "] is not supported");
+
                     default -> selector;
                 })
                 .toList();
-        return catalog.getMetadataAccess().fetchReadMetadata().join().getNodes().stream()
+        ClusterMetadata metadata =
+                catalog.getMetadataAccess().fetchReadMetadata().join();
+        for (String selector : request.getListParameter("nodes")) {
+            if (patterns.contains(selector)
+                    && metadata.getNodes().stream().noneMatch(member -> Wildcards.matches(selector, member.name()))) {
+                throw StoreException.ofIllegalArgument(
+                        "[" + selector + "] matches no node name, and other node selectors are not supported");
+            }
+        }
+        return metadata.getNodes().stream()
                 .filter(member -> member.isReachable() && Wildcards.matchesAny(patterns, member.name()))
                 .toList();
     }

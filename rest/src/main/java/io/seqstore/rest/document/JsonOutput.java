@@ -41,6 +41,10 @@ final class JsonOutput {
         if (value < 0 || value > Integer.MAX_VALUE) {
             return appendRaw(Long.toString(value));
         }
+        if (value < 10) {
+            buffer.writeByte('0' + (int) value);
+            return this;
+        }
         int digitCount = 1;
         for (long limit = 10; value >= limit; limit *= 10) {
             digitCount++;

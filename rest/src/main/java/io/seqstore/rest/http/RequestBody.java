@@ -31,7 +31,7 @@ public final class RequestBody {
     private long reservedBytes;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
-    RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
+    public RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
         this.budget = budget;
         this.maxLengthBytes = maxLengthBytes;
         this.declaredLengthBytes = declaredLengthBytes;
@@ -70,7 +70,7 @@ public final class RequestBody {
         }
     }
 
-    void appendChunk(ByteBuf chunk) {
+    public void appendChunk(ByteBuf chunk) {
         if (chunk.isReadable()) {
             long requiredBytes = (long) getLength() + chunk.readableBytes();
             checkLength(requiredBytes);

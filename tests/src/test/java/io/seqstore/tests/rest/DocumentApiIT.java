@@ -1,16 +1,21 @@
 package io.seqstore.tests.rest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
+import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DocumentApiIT extends SharedCluster {
@@ -166,6 +171,25 @@ class DocumentApiIT extends SharedCluster {
         first.checkText(
                 "POST /filtered/_bulk?filter_path=**.type" + body + "{'index':{}}\n[]\n",
                 "{'items':[{'index':{'error':{'type':'document_parsing_exception'}}}]}");
+    }
+
+    @Test
+    void storesExactlyTheAcknowledgedItemsWhenBodiesExceedTheHeap() {
+        first.sendRequest("PUT /flooded {'mappings':{'enabled':false}}");
+        byte[] body = ("{\"index\":{}}\n{\"text\":\"" + "a".repeat(1000) + "\"}\n")
+                .repeat(10_000)
+                .getBytes(UTF_8);
+        List<CompletableFuture<JsonResponse>> responses = Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> first.client().post("/flooded/_bulk", body), Thread::startVirtualThread))
+                .limit(32)
+                .toList();
+        long acknowledgedCount = 0;
+        for (CompletableFuture<JsonResponse> response : responses) {
+            List<String> statuses = response.join().getJson().findValuesAsText("status");
+            assertThat(Set.copyOf(statuses)).isNotEmpty().isSubsetOf("201", "429");
+            acknowledgedCount += Collections.frequency(statuses, "201");
+        }
+        assertThat(first.countDocuments("flooded")).isPositive().isEqualTo(acknowledgedCount);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.search.index.segment.ExactPhraseQuery;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.DateFormat;
@@ -104,7 +105,7 @@ public final class SearchField {
         for (int index = 0; index < positions.length; index++) {
             builder.add(new Term(getSearchableName(), terms.get(index)), positions[index]);
         }
-        return builder.build();
+        return ExactPhraseQuery.optimizePhrase(builder.build());
     }
 
     /** For numeric kinds. Both bounds are inclusive. */

@@ -139,6 +139,10 @@ class LuceneEquivalenceTest {
                 queries.add(field.newAutomatonQuery(PrefixQuery.toAutomaton(prefix)));
             }
             if (field.getKind() == FieldKind.TEXT) {
+                List<BytesRef> commonTerms = random.ints(3, 0, 2)
+                        .mapToObj(number -> new BytesRef("common" + number))
+                        .toList();
+                queries.add(field.newPhraseQuery(commonTerms, new int[] {0, 1, 2 + random.nextInt(2)}, 0));
                 queries.add(field.newPhraseQuery(List.of(first, second), new int[] {0, 1}, 0));
                 queries.add(field.newPhraseQuery(
                         List.of(new BytesRef("common0"), second), new int[] {0, 1}, random.nextInt(3)));

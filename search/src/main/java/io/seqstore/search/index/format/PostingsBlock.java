@@ -5,6 +5,9 @@ import static io.seqstore.search.index.format.SegmentInput.readPacked;
 
 import io.seqstore.common.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRef;
 
 /** A cursor over the postings blocks of one term. Moving reads only a header; the contents are decoded on request. */
 final class PostingsBlock {
@@ -23,6 +26,7 @@ final class PostingsBlock {
     private final ByteBuffer data;
     private final SegmentInput input;
     private final boolean text;
+    private int[] unpacked = IntsRef.EMPTY_INTS;
     private int endOffset;
     private int verifiedOffset;
     private int bodyOffset;
@@ -101,12 +105,40 @@ final class PostingsBlock {
     }
 
     void decodeDocuments(int[] documents) {
-        int mask = (int) SegmentInput.getMask(gapBits);
+        SegmentInput.unpackValues(data, gapsOffset, documentCount - 1, gapBits, documents);
         int document = firstDocument;
-        documents[0] = document;
-        for (int index = 1; index < documentCount; index++) {
-            document += 1 + ((int) readPacked(data, gapsOffset, index - 1, gapBits) & mask);
+        for (int index = 0; index < documentCount; index++) {
+            int gap = documents[index] + 1;
             documents[index] = document;
+            document += gap;
+        }
+    }
+
+    /** Decodes the block as {@link Occurrences}, and as {@code documents}. */
+    void decodeOccurrences(int[] documents, long[] occurrences) {
+        decodeDocuments(documents);
+        unpacked = ArrayUtil.growNoCopy(unpacked, occurrenceCount + Byte.SIZE);
+        int[] values = unpacked;
+        if (occurrenceCount == documentCount) {
+            SegmentInput.unpackValues(data, positionsOffset, occurrenceCount, positionBits, values);
+            for (int index = 0; index < occurrenceCount; index++) {
+                occurrences[index] = Occurrences.packOccurrence(documents[index], singlePosition + values[index]);
+            }
+            return;
+        }
+        // Each document's first occurrence receives the gap, and a prefix sum spreads the numbers without a branch.
+        SegmentInput.unpackValues(data, frequenciesOffset, documentCount, frequencyBits, values);
+        Arrays.fill(occurrences, 0, occurrenceCount, 0);
+        int firstOccurrence = 0;
+        for (int index = 1; index < documentCount; index++) {
+            firstOccurrence += values[index - 1] + 1;
+            occurrences[firstOccurrence] = (long) documents[index] - documents[index - 1];
+        }
+        SegmentInput.unpackValues(data, positionsOffset, occurrenceCount, positionBits, values);
+        int document = firstDocument;
+        for (int index = 0; index < occurrenceCount; index++) {
+            document += (int) occurrences[index];
+            occurrences[index] = Occurrences.packOccurrence(document, values[index]);
         }
     }
 

@@ -33,6 +33,25 @@ final class SegmentInput {
         return data.getLong(packedOffset + (bitIndex >>> 3)) >>> (bitIndex & 7);
     }
 
+    /** Decodes {@code count} packed values. {@code target} needs room for 7 more. */
+    static void unpackValues(ByteBuffer data, int packedOffset, int count, int bitWidth, int[] target) {
+        int mask = (int) getMask(bitWidth);
+        if (bitWidth > Byte.SIZE) {
+            for (int index = 0; index < count; index++) {
+                target[index] = (int) readPacked(data, packedOffset, index, bitWidth) & mask;
+            }
+            return;
+        }
+        // Eight values fill bitWidth bytes, so one load serves them all.
+        for (int start = 0; start < count; start += Byte.SIZE) {
+            long word = data.getLong(packedOffset + (start >>> 3) * bitWidth);
+            for (int index = 0; index < Byte.SIZE; index++) {
+                target[start + index] = (int) word & mask;
+                word >>>= bitWidth;
+            }
+        }
+    }
+
     int readByte() {
         return data.get(offset++) & 0xFF;
     }

@@ -1,0 +1,64 @@
+package io.seqstore.search.index.format;
+
+import org.apache.lucene.util.ArrayUtil;
+
+/** Reads the {@link Occurrences} of one term of a phrase, a block at a time. */
+final class OccurrenceCursor {
+    final int documentCount;
+    final int phrasePosition;
+    long[] occurrences = new long[PostingsBlock.MAX_DOCUMENTS + 1];
+    int count;
+
+    private final PostingsBlock block;
+    private final int[] documents = new int[PostingsBlock.MAX_DOCUMENTS];
+    private int index;
+
+    OccurrenceCursor(TermCursor term, int phrasePosition) {
+        this.phrasePosition = phrasePosition;
+        documentCount = term.docFreq();
+        block = term.createPostingsBlock();
+        block.reset(term.entry);
+    }
+
+    /** Decodes the next block that ends at or after {@code document}, and returns whether there is one. */
+    boolean loadBlock(int document) {
+        if (!block.skipToDocument(
+                count == 0 ? document : Math.max(document, Occurrences.getDocument(occurrences[count - 1]) + 1))) {
+            return false;
+        }
+        count = block.occurrenceCount;
+        index = 0;
+        occurrences = ArrayUtil.growNoCopy(occurrences, count);
+        block.decodeOccurrences(documents, occurrences);
+        return true;
+    }
+
+    /**
+     * Keeps the ascending {@code candidates} that this term follows by {@code distance} positions, and returns their
+     * number. The candidates of consecutive calls must ascend too.
+     */
+    int filterCandidates(long[] candidates, int candidateCount, int distance) {
+        int keptCount = 0;
+        int candidateIndex = 0;
+        while (candidateIndex < candidateCount) {
+            boolean blockPassed = index == count || occurrences[count - 1] < candidates[candidateIndex] + distance;
+            if (blockPassed && !loadBlock(Occurrences.getDocument(candidates[candidateIndex]))) {
+                break;
+            }
+            int next = index;
+            while (candidateIndex < candidateCount && next < count) {
+                // A merge step without a branch: each side advances unless it is the greater.
+                long candidate = candidates[candidateIndex];
+                long difference = candidate + distance - occurrences[next];
+                int candidateStep = (int) ((difference - 1) >>> 63);
+                int occurrenceStep = (int) (~difference >>> 63);
+                candidates[keptCount] = candidate;
+                keptCount += candidateStep & occurrenceStep;
+                candidateIndex += candidateStep;
+                next += occurrenceStep;
+            }
+            index = next;
+        }
+        return keptCount;
+    }
+}

@@ -1,0 +1,74 @@
+package io.seqstore.search.index.format;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import org.apache.lucene.search.AbstractDocIdSetIterator;
+import org.apache.lucene.util.ArrayUtil;
+
+/** Iterates the documents that contain an exact phrase, by intersecting whole blocks of its terms' occurrences. */
+public final class PhraseCursor extends AbstractDocIdSetIterator {
+    /** The rarest term is first. */
+    private final OccurrenceCursor[] terms;
+
+    /** The occurrences of the rarest term, in its current block, that are part of the phrase. */
+    private long[] matches = new long[0];
+
+    private int matchCount;
+    private int index;
+
+    /** Each of {@code termCursors} is on the term that the phrase has at the corresponding one of {@code positions}. */
+    public PhraseCursor(TermCursor[] termCursors, int[] positions) {
+        terms = new OccurrenceCursor[positions.length];
+        Arrays.setAll(terms, number -> new OccurrenceCursor(termCursors[number], positions[number]));
+        Arrays.sort(terms, Comparator.comparingInt(term -> term.documentCount));
+    }
+
+    /** Returns how often the current document contains the phrase. */
+    public int getFrequency() {
+        int end = index + 1;
+        while (end < matchCount && Occurrences.getDocument(matches[end]) == doc) {
+            end++;
+        }
+        return end - index;
+    }
+
+    @Override
+    public int nextDoc() {
+        return advance(doc + 1);
+    }
+
+    @Override
+    public int advance(int target) {
+        do {
+            for (; index < matchCount; index++) {
+                doc = Occurrences.getDocument(matches[index]);
+                if (doc >= target) {
+                    return doc;
+                }
+            }
+        } while (matchNextBlock(target));
+        doc = NO_MORE_DOCS;
+        return doc;
+    }
+
+    @Override
+    public long cost() {
+        return terms[0].documentCount;
+    }
+
+    private boolean matchNextBlock(int target) {
+        OccurrenceCursor lead = terms[0];
+        if (!lead.loadBlock(target)) {
+            return false;
+        }
+        matches = ArrayUtil.growNoCopy(matches, lead.count);
+        System.arraycopy(lead.occurrences, 0, matches, 0, lead.count);
+        matchCount = lead.count;
+        index = 0;
+        for (int number = 1; number < terms.length; number++) {
+            matchCount = terms[number].filterCandidates(
+                    matches, matchCount, terms[number].phrasePosition - lead.phrasePosition);
+        }
+        return true;
+    }
+}

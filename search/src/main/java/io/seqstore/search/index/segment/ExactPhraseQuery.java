@@ -1,0 +1,56 @@
+package io.seqstore.search.index.segment;
+
+import java.io.IOException;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the hits and scores of a {@link PhraseQuery} without slop, several times faster where its terms are common. */
+public final class ExactPhraseQuery extends Query {
+    private final PhraseQuery phrase;
+
+    private ExactPhraseQuery(PhraseQuery phrase) {
+        this.phrase = phrase;
+    }
+
+    /** Returns the fastest equivalent of {@code phrase}. */
+    public static Query optimizePhrase(PhraseQuery phrase) {
+        return phrase.getSlop() == 0 && phrase.getTerms().length > 1 ? new ExactPhraseQuery(phrase) : phrase;
+    }
+
+    @Override
+    public Query rewrite(IndexSearcher searcher) {
+        return searcher.getLeafContexts().stream().allMatch(leaf -> leaf.reader() instanceof SegmentLeaf)
+                ? this
+                : phrase;
+    }
+
+    @Override
+    public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
+        return new ExactPhraseWeight(this, phrase, searcher, scoreMode, boost);
+    }
+
+    @Override
+    public void visit(QueryVisitor visitor) {
+        phrase.visit(visitor);
+    }
+
+    @Override
+    public String toString(String field) {
+        return phrase.toString(field);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ExactPhraseQuery query && phrase.equals(query.phrase);
+    }
+
+    @Override
+    public int hashCode() {
+        return classHash() ^ phrase.hashCode();
+    }
+}

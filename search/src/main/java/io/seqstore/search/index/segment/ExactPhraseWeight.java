@@ -1,0 +1,143 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.search.index.format.PhraseCursor;
+import io.seqstore.search.index.format.TermCursor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermState;
+import org.apache.lucene.index.TermStates;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FilterWeight;
+import org.apache.lucene.search.ImpactsDISI;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MaxScoreCache;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.similarities.Similarity.SimScorer;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Scores a phrase with a {@link PhraseCursor}, or with Lucene's matcher where another clause is far more selective. */
+final class ExactPhraseWeight extends FilterWeight {
+    /** Lucene checks one candidate in about the time that the cursor needs for this many postings. */
+    private static final int POSTINGS_PER_CANDIDATE = 16;
+
+    private final PhraseQuery phrase;
+    private final ScoreMode scoreMode;
+    private final List<TermStates> termStates = new ArrayList<>();
+
+    /** Null if a term is in no segment. */
+    private final @Nullable SimScorer similarity;
+
+    ExactPhraseWeight(Query query, PhraseQuery phrase, IndexSearcher searcher, ScoreMode scoreMode, float boost)
+            throws IOException {
+        super(query, phrase.createWeight(searcher, scoreMode, boost));
+        this.phrase = phrase;
+        this.scoreMode = scoreMode;
+        List<TermStatistics> statistics = new ArrayList<>();
+        for (Term term : phrase.getTerms()) {
+            TermStates states = TermStates.build(searcher, term, true);
+            termStates.add(states);
+            if (states.docFreq() > 0) {
+                statistics.add(searcher.termStatistics(term, states.docFreq(), states.totalTermFreq()));
+            }
+        }
+        similarity = statistics.size() < termStates.size()
+                ? null
+                : searcher.getSimilarity()
+                        .scorer(
+                                boost,
+                                searcher.collectionStatistics(phrase.getField()),
+                                statistics.toArray(TermStatistics[]::new));
+    }
+
+    @Override
+    public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
+        TermCursor[] terms = new TermCursor[termStates.size()];
+        for (int index = 0; index < terms.length; index++) {
+            IOSupplier<TermState> state = termStates.get(index).get(leaf);
+            if (state == null) {
+                return null;
+            }
+            terms[index] = (TermCursor) leaf.reader().terms(phrase.getField()).iterator();
+            terms[index].seekExact(phrase.getTerms()[index].bytes(), state.get());
+        }
+        TermCursor rarest = Collections.min(Arrays.asList(terms), Comparator.comparingInt(TermCursor::docFreq));
+        return new ScorerSupplier() {
+            @Override
+            public Scorer get(long leadCost) throws IOException {
+                if (leadCost < cost() / POSTINGS_PER_CANDIDATE) {
+                    return in.scorerSupplier(leaf).get(leadCost);
+                }
+                return new CursorScorer(
+                        new PhraseCursor(terms, phrase.getPositions()),
+                        rarest,
+                        leaf.reader().getNormValues(phrase.getField()));
+            }
+
+            @Override
+            public long cost() {
+                return rarest.docFreq();
+            }
+        };
+    }
+
+    private final class CursorScorer extends Scorer {
+        private final SimScorer scorer = Objects.requireNonNull(similarity);
+        private final PhraseCursor cursor;
+        private final NumericDocValues norms;
+        private final ImpactsDISI competitiveDocuments;
+
+        CursorScorer(PhraseCursor cursor, TermCursor rarest, NumericDocValues norms) {
+            this.cursor = cursor;
+            this.norms = norms;
+            // A phrase is no more frequent in a document than any of its terms.
+            competitiveDocuments =
+                    new ImpactsDISI(cursor, new MaxScoreCache(rarest.impacts(PostingsEnum.FREQS), scorer));
+        }
+
+        @Override
+        public int docID() {
+            return cursor.docID();
+        }
+
+        @Override
+        public DocIdSetIterator iterator() {
+            return scoreMode == ScoreMode.TOP_SCORES ? competitiveDocuments : cursor;
+        }
+
+        @Override
+        public float score() throws IOException {
+            norms.advanceExact(cursor.docID());
+            return scorer.score(cursor.getFrequency(), norms.longValue());
+        }
+
+        @Override
+        public int advanceShallow(int target) throws IOException {
+            return competitiveDocuments.getMaxScoreCache().advanceShallow(target);
+        }
+
+        @Override
+        public float getMaxScore(int upTo) throws IOException {
+            return competitiveDocuments.getMaxScoreCache().getMaxScore(upTo);
+        }
+
+        @Override
+        public void setMinCompetitiveScore(float minimumScore) {
+            competitiveDocuments.setMinCompetitiveScore(minimumScore);
+        }
+    }
+}

@@ -8,11 +8,11 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.CopyExecutor;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.CopyListener;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStatus;
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * The life cycle of one shard's files on this node: created when assigned, opened, failed by any exception, rebuilt if
  * corrupt, and deleted when no longer assigned. It also tells the controller whether the files can be promoted.
  */
-final class LocalShard implements BackgroundExecutor {
+final class LocalShard implements CopyExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(LocalShard.class);
     private static final long FILE_RETRY_MILLIS = 1_000;
 
@@ -185,6 +185,11 @@ final class LocalShard implements BackgroundExecutor {
                         task,
                         result -> finishBackgroundTask(() -> onSuccess.accept(result)),
                         failure -> finishBackgroundTask(() -> onFailure.accept(failure)));
+    }
+
+    @Override
+    public boolean hasRunningTasks() {
+        return backgroundTaskCount > 0;
     }
 
     private void finishBackgroundTask(Runnable callback) {

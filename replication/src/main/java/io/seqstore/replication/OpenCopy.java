@@ -80,12 +80,13 @@ final class OpenCopy {
     void flush() {
         if (!isInstalling()) {
             adoptMetadataTerm();
-            context.getReads().startBarrier(role);
-            do {
-                role.flush();
-                context.getReads().completeCoveredReads();
-            } while (context.getReads().startBarrier(role));
+            role.flush();
+            context.getReads().completeCoveredReads();
         }
+    }
+
+    void startBarrier() {
+        context.getReads().startBarrier(role);
     }
 
     void tick() {

@@ -1,6 +1,8 @@
 package io.seqstore.simulator;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.controller.state.Command;
 import io.seqstore.simulator.cluster.NodeProcess;
@@ -11,6 +13,7 @@ import io.seqstore.simulator.cluster.SimulatedNetwork;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Injects faults while requests are in flight, and again shortly after promotions and admissions. Each seed enables
@@ -42,10 +45,12 @@ final class RandomFaults {
         SLOW_DISK,
         DISK_ERROR,
         CORRUPTION,
+        FLIPPED_BYTE,
         CLOCK_JUMP,
         QUORUM_LOSS,
         HANDOFF,
-        RELOCATION
+        RELOCATION,
+        REPLICA_COUNT_CHANGE
     }
 
     RandomFaults(SimulatedCluster cluster, RandomWorkload workload, int faultCount) {
@@ -85,8 +90,12 @@ final class RandomFaults {
         cluster.getNetwork().setConditions(SimulatedNetwork.Conditions.RELIABLE);
         cluster.getNetwork().unblockAllLinks();
         controller.setQuorum(true);
+        setReplicaCount(cluster.getSpec().replicaCount());
         for (SimulatedNode node : cluster.getNodes()) {
             node.repairDisk();
+            if (node.isMediaDamaged()) {
+                node.eraseDisk();
+            }
             NodeProcess process = node.findProcess();
             if (process != null && process.areFailuresExpected()) {
                 node.killProcess();
@@ -160,11 +169,21 @@ final class RandomFaults {
             }
             case DISK_ERROR -> node.failFileOperation(scheduler.getRandom().nextInt(20));
             case CORRUPTION -> process.reportCorruption(shardId);
+            case FLIPPED_BYTE -> {
+                node.flipRandomByte("");
+                if (scheduler.drawBoolean(0.5)) {
+                    stopAndRestart(node, node::killProcess);
+                }
+            }
             case CLOCK_JUMP -> node.setClockOffsetMillis(scheduler.getRandom().nextLong(-3_600_000, 3_600_000));
             case QUORUM_LOSS -> {
                 controller.setQuorum(false);
                 controller.restoreFromSnapshot();
                 scheduleUndo(() -> controller.setQuorum(true));
+            }
+            case REPLICA_COUNT_CHANGE -> {
+                setReplicaCount(scheduler.getRandom().nextInt(4));
+                scheduleUndo(() -> setReplicaCount(cluster.getSpec().replicaCount()));
             }
             case HANDOFF ->
                 controller.commitCommand(
@@ -173,6 +192,14 @@ final class RandomFaults {
                 controller.commitCommand(
                         new Command.MoveCopy(shardId, name, drawNode().getName()));
         }
+    }
+
+    private void setReplicaCount(int replicaCount) {
+        MetadataChange change = new MetadataChange.UpdateSettings(
+                cluster.getShardIds().getFirst().indexId(),
+                Map.of(IndexSettings.NUMBER_OF_REPLICAS.key(), String.valueOf(replicaCount)),
+                List.of());
+        controller.commitCommand(new Command.Transaction(scheduler.getRandom().nextLong(), List.of(change)));
     }
 
     private SimulatedNode drawNode() {

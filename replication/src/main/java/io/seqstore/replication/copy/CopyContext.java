@@ -6,7 +6,6 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.Payload;
 import io.seqstore.replication.message.ShardMessage;
-import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.ReplicationLimits;
 
@@ -16,7 +15,7 @@ public final class CopyContext {
     private static final int URGENT_CATCH_UP_WEIGHT = 8;
 
     private final HostContext host;
-    private final BackgroundExecutor executor;
+    private final CopyExecutor executor;
     private final long copyId;
     private final CopyLog log;
     private final ReadQueue reads;
@@ -24,8 +23,7 @@ public final class CopyContext {
     private ShardMetadata shard;
     private IndexMetadata index;
 
-    /** An exception in a callback of {@code executor} must fail the copy. */
-    public CopyContext(HostContext host, ShardMetadata shard, CopyStore store, BackgroundExecutor executor) {
+    public CopyContext(HostContext host, ShardMetadata shard, CopyStore store, CopyExecutor executor) {
         this.host = host;
         this.shard = shard;
         this.executor = executor;
@@ -75,7 +73,7 @@ public final class CopyContext {
         return host;
     }
 
-    public BackgroundExecutor getExecutor() {
+    public CopyExecutor getExecutor() {
         return executor;
     }
 

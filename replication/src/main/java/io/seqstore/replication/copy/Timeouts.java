@@ -17,9 +17,12 @@ public final class Timeouts {
     public static final long STALL_MILLIS = 1_800;
 
     /** A copy that stays this far behind for {@link #SUSTAINED_LAG_MILLIS} is slow, although it makes progress. */
-    public static final long LAG_MILLIS = 400;
+    public static final long LAG_MILLIS = 175;
 
-    public static final long SUSTAINED_LAG_MILLIS = 5_000;
+    public static final long SUSTAINED_LAG_MILLIS = 4_000;
+
+    /** How long a copy may make no progress once the controller has declared its node absent. */
+    public static final long ABSENT_STALL_MILLIS = 400;
 
     /** How long a copy that was removed as slow must go without lag before it is admitted again. */
     public static final long READMISSION_MILLIS = 1_000;

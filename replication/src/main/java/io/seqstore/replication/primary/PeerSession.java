@@ -31,6 +31,7 @@ final class PeerSession implements HistoryStream.Target {
     private final PeerHealth health;
     private final RangeSet durableSlots = new RangeSet();
     private final ResendTimer resendTimer = new ResendTimer();
+    private final ResendTimer confirmationTimer = new ResendTimer();
     private @Nullable SnapshotSender snapshotSender;
     private @Nullable HistoryStream stream;
     private long id;
@@ -46,6 +47,7 @@ final class PeerSession implements HistoryStream.Target {
     private boolean catchUpInTransit;
     private long announcedGlobalCheckpoint = -1;
     private long reportedRetentionFloor = -1;
+    private long sentRound;
     private long confirmedRound;
     private long quietSinceMillis;
     private long probeId;
@@ -114,6 +116,16 @@ final class PeerSession implements HistoryStream.Target {
         }
     }
 
+    boolean isConfirmingTerm() {
+        return confirmedRound < sentRound;
+    }
+
+    void confirmTerm(long round) {
+        sentRound = round;
+        confirmationTimer.restart(copy.getNowMillis());
+        sendMessage(new ToReplica.ConfirmTerm(round));
+    }
+
     void replicateBatch(ToReplica.Replicate replicate) {
         if (durableSlots.getCheckpoint() + 1 == replicate.fromSeqNo()) {
             quietSinceMillis = copy.getNowMillis();
@@ -153,8 +165,8 @@ final class PeerSession implements HistoryStream.Target {
         }
     }
 
-    /** Samples progress and sends a probe if one is due. {@code startedRound} is the latest term confirmation. */
-    void tick(long startedRound) {
+    /** Samples progress, and sends the repetitions and the probe that are due. */
+    void tick() {
         long nowMillis = copy.getNowMillis();
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
         long checkpoint = stream == null ? -2 : durableSlots.getCheckpoint();
@@ -162,8 +174,11 @@ final class PeerSession implements HistoryStream.Target {
                 checkpoint,
                 peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint,
                 confirmedRound,
-                peer.isRequired() ? startedRound : confirmedRound,
+                sentRound,
                 nowMillis);
+        if (isConfirmingTerm() && confirmationTimer.tryFire(nowMillis)) {
+            sendMessage(new ToReplica.ConfirmTerm(sentRound));
+        }
         if (stream == null || isSettled()) {
             return;
         }
@@ -186,6 +201,7 @@ final class PeerSession implements HistoryStream.Target {
     boolean isSettled() {
         return stream != null
                 && probedSlots == null
+                && !isConfirmingTerm()
                 && !health.isDisconnected()
                 && durableSlots.getCheckpoint() >= log.getMaxSeqNo()
                 && peer.retainedSeqNo >= log.getGlobalCheckpoint()

@@ -66,7 +66,7 @@ public final class PrimaryRole implements Role {
         copy.getRecovery().finishRecovery();
         group = new ReplicationGroup(copy, promotionSeqNo);
         inSyncManager = new InSyncManager(copy, group);
-        confirmation = new TermConfirmation(copy, group);
+        confirmation = new TermConfirmation(group);
         writes = new WritePipeline(copy, group, confirmation);
         inSyncManager.applyMetadata();
     }
@@ -117,7 +117,7 @@ public final class PrimaryRole implements Role {
                 writes.executeQueuedWrites();
             }
             group.flushSessions();
-            confirmation.flush();
+
             if (!writes.isIdle()) {
                 writes.completeWrites();
             }
@@ -131,11 +131,11 @@ public final class PrimaryRole implements Role {
         long nowMillis = copy.getNowMillis();
         for (Peer peer : group.getPeers()) {
             if (peer.session != null) {
-                peer.session.tick(confirmation.getRunningRound());
+                peer.session.tick();
             }
         }
         inSyncManager.sampleOwnDisk(promotionSeqNo);
-        confirmation.tick();
+
         writes.failWritesDueBy(nowMillis, "no answer from all required copies within " + Timeouts.WRITE_MILLIS + " ms");
         if (nowMillis - lastWriteMillis >= Timeouts.LAZY_PERSIST_MILLIS) {
             log.persistState();
@@ -147,7 +147,6 @@ public final class PrimaryRole implements Role {
         return stage == Stage.ACTIVE
                 && !log.hasUnloggedState()
                 && writes.isIdle()
-                && confirmation.isIdle()
                 && inSyncManager.isIdle()
                 && group.isIdle();
     }
@@ -192,20 +191,21 @@ public final class PrimaryRole implements Role {
     private void addBarrier(String nodeName, long incarnation, long sessionId, long barrierId) {
         PendingBarrier pending = barriersByNode.get(nodeName);
         boolean repeated = pending != null && pending.incarnation() == incarnation && pending.barrierId() == barrierId;
-        long round = pending != null && repeated ? pending.round() : confirmation.requestRound();
+        long round = pending != null && repeated ? pending.round() : confirmation.getNextRound();
         barriersByNode.put(nodeName, new PendingBarrier(nodeName, incarnation, sessionId, barrierId, round));
     }
 
     /** Returns whether the barrier is finished. A replica that gets no answer asks again. */
     private boolean tryAnswerBarrier(PendingBarrier barrier) {
-        if (!confirmation.isCompleted(barrier.round())) {
+        Peer reader = findPeerInSession(barrier.nodeName(), barrier.incarnation(), barrier.sessionId());
+        if (!confirmation.pollRound(barrier.round(), reader)) {
             return false;
         }
         if (barrier.nodeName().equals(copy.getNodeName())) {
             copy.getReads().onBarrierPassed(barrier.barrierId(), writes.getHighestAcknowledgedSeqNo());
             return true;
         }
-        Peer reader = findPeerInSession(barrier.nodeName(), barrier.incarnation(), barrier.sessionId());
+
         ToReplica answer;
         if (reader != null && reader.isInSync() && group.isReconciled(reader)) {
             answer = new ToReplica.BarrierPassed(barrier.barrierId(), writes.getHighestAcknowledgedSeqNo());

@@ -14,7 +14,7 @@ final class ProgressMonitor {
 
     private long markMillis;
 
-    /** The sum of the latest consecutive lags that each exceeded {@link Timeouts#LAG_MILLIS}. */
+    /** The sum of the lags that exceeded {@link Timeouts#LAG_MILLIS}. Each shorter lag reduces it by a quarter. */
     private long accumulatedLagMillis;
 
     void addSample(long value, long target, long nowMillis) {
@@ -22,9 +22,11 @@ final class ProgressMonitor {
             progressMillis = nowMillis;
         }
         if (!behind || value >= Math.min(markedTarget, target)) {
-            if (behind) {
-                long lagMillis = nowMillis - markMillis;
-                accumulatedLagMillis = lagMillis > Timeouts.LAG_MILLIS ? accumulatedLagMillis + lagMillis : 0;
+            long lagMillis = behind ? nowMillis - markMillis : 0;
+            if (lagMillis > Timeouts.LAG_MILLIS) {
+                accumulatedLagMillis += lagMillis;
+            } else if (value != lastValue) {
+                accumulatedLagMillis = accumulatedLagMillis * 3 / 4;
             }
             markedTarget = target;
             markMillis = nowMillis;

@@ -32,7 +32,8 @@ final class RemovalPolicy {
         } else if (!node.isReachable()) {
             // The controller's verdict alone can come from load, or from a partition that does not affect this shard.
             return new Cause(
-                    "the node is absent", health.isDisconnected() || health.getStallMillis() >= Timeouts.LAG_MILLIS);
+                    "the node is absent",
+                    health.isDisconnected() || health.getStallMillis() >= Timeouts.ABSENT_STALL_MILLIS);
         } else if (!node.isLive()) {
             return new Cause("the node is stopping", false);
         } else if (assigned.retiring()) {

@@ -116,7 +116,8 @@ final class WritePipeline {
             group.findReplicatedSlots().forEachRange(this::completeReplicatedWrites);
         }
         awaitingBarrier.removeIf(write -> {
-            boolean passed = confirmation.isCompleted(write.round()) && write.lastSeqNo() <= log.getGlobalCheckpoint();
+            boolean passed =
+                    confirmation.pollRound(write.round(), null) && write.lastSeqNo() <= log.getGlobalCheckpoint();
             if (passed) {
                 write.callback().accept(new AttemptResult.Completed(write.results()));
             }
@@ -143,7 +144,7 @@ final class WritePipeline {
             awaitingBarrier.add(new PendingWrite(
                     resolution.results(),
                     resolution.observedSeqNo(),
-                    confirmation.requestRound(),
+                    confirmation.getNextRound(),
                     write.callback(),
                     write.deadlineMillis()));
         } else {

@@ -170,6 +170,9 @@ public final class ReplicaRole implements Role {
             case ToReplica.ConfirmTerm confirm -> sendToPrimary(current, new ToPrimary.TermConfirmed(confirm.round()));
             case ToReplica.SnapshotOffer offer -> {
                 if (current.snapshotReceiver == null) {
+                    if (copy.getExecutor().hasRunningTasks()) {
+                        return; // A superseded file copy may still delete received chunks. The offer is repeated.
+                    }
                     current.snapshotReceiver = new SnapshotReceiver(
                             copy,
                             offer,

@@ -32,6 +32,7 @@ public final class CheckedStore implements CopyStore {
     private final SourceReader reader = new SourceReader();
     private final NavigableMap<Long, Long> logPositionsBySeqNo = new TreeMap<>();
     private final RangeSet voidedSlots = new RangeSet();
+    private final NavigableMap<Long, Long> firstSeqNosByUnsyncedPosition = new TreeMap<>();
     private long globalCheckpoint;
     private @Nullable CopyStatus lastStatus;
 
@@ -45,6 +46,7 @@ public final class CheckedStore implements CopyStore {
     /** Checks the whole content after recovery, creation or a file copy. */
     public void checkLoadedContent() {
         lastStatus = null;
+        firstSeqNosByUnsyncedPosition.clear();
         logPositionsBySeqNo.clear();
         store.getTailBatches().forEach(batch -> recordBatch(batch, 0));
         globalCheckpoint = store.getState().globalCheckpoint();
@@ -55,8 +57,16 @@ public final class CheckedStore implements CopyStore {
         checkStableRange(0, globalCheckpoint);
     }
 
-    /** Checks the order and monotonicity of the copy's counters. */
-    public void checkStatus(CopyStatus status) {
+    /** Checks the order and monotonicity of the copy's counters, and that its local checkpoint is fsynced. */
+    public void checkStatus(CopyStatus status, long durablePosition) {
+        firstSeqNosByUnsyncedPosition.headMap(durablePosition, true).clear();
+        for (long seqNo : firstSeqNosByUnsyncedPosition.values()) {
+            checkRule(
+                    seqNo > status.localCheckpoint(),
+                    "P1: the local checkpoint covers a slot that is not fsynced",
+                    seqNo,
+                    status);
+        }
         checkRule(
                 status.globalCheckpoint() <= status.localCheckpoint() && status.localCheckpoint() <= status.maxSeqNo(),
                 "checkpoints are out of order",
@@ -107,6 +117,7 @@ public final class CheckedStore implements CopyStore {
         // The batch is already on its way to the replicas, even if the append fails.
         recordBatch(batch, Long.MAX_VALUE);
         long position = store.appendBatch(batch);
+        firstSeqNosByUnsyncedPosition.put(position, batch.getFirstSeqNo());
         logPositionsBySeqNo
                 .subMap(batch.getFirstSeqNo(), true, batch.getLastSeqNo(), true)
                 .replaceAll((_, _) -> position);
@@ -122,7 +133,9 @@ public final class CheckedStore implements CopyStore {
         }
         rolledBack.clear();
         voidedSlots.addRange(fromSeqNo, toSeqNo);
-        return store.appendVoid(fromSeqNo, toSeqNo);
+        long position = store.appendVoid(fromSeqNo, toSeqNo);
+        firstSeqNosByUnsyncedPosition.put(position, fromSeqNo);
+        return position;
     }
 
     @Override

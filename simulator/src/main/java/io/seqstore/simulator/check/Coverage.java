@@ -31,6 +31,7 @@ public final class Coverage {
         POWER_LOSS,
         CRASH_INSIDE_FILE_OPERATION,
         DISK_ERROR,
+        FLIPPED_BYTE,
         EMPTY_DISK,
         OLD_DISK,
         FORCED_PROMOTION

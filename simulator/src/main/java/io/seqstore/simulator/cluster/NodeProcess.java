@@ -81,7 +81,7 @@ public final class NodeProcess {
 
     /** Returns whether a fault was injected that may fail copies until the next restart. */
     public boolean areFailuresExpected() {
-        return failuresExpected;
+        return failuresExpected || node.isMediaDamaged();
     }
 
     public long getMetadataVersion() {
@@ -223,10 +223,10 @@ public final class NodeProcess {
             CopyStatus status = target.getStatus(shardId);
             CheckedStore store = findStore(shardId);
             if (status != null && store != null) {
-                store.checkStatus(status);
+                store.checkStatus(status, getDurablePosition());
             } else if (status != null) {
                 InvariantViolation.checkRule(
-                        status.failure() == null || failuresExpected,
+                        status.failure() == null || areFailuresExpected(),
                         "a copy failed without an injected fault",
                         node.getName(),
                         status);

@@ -183,9 +183,10 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
                 cluster.getSpec().limits().window());
     }
 
-    /** Received chunks are not fsynced, so a file copy that resumes on a disk that lost writes may fail its checksums. */
+    /** A file copy may fail its checksums if it resumes from chunks that were not fsynced, or a byte flips during it. */
     private boolean isDamagedFileCopy(Exception failure) {
-        return node.hasLostWrites() && String.valueOf(failure.getMessage()).startsWith("discarded the files received");
+        return (node.hasLostWrites() || cluster.getCoverage().getEventCount(Coverage.State.FLIPPED_BYTE) > 0)
+                && String.valueOf(failure.getMessage()).startsWith("discarded the files received");
     }
 
     private void scheduleStep(NodeProcess.Step step) {

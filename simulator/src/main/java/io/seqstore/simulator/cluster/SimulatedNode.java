@@ -8,6 +8,7 @@ import io.seqstore.replication.ShardHost;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageConfig;
+import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +28,7 @@ public final class SimulatedNode {
     private @Nullable NodeProcess process;
     private long lastDurablePosition;
     private boolean lostWrites;
+    private boolean mediaDamaged;
     private int syncMillis = 1;
     private long clockOffsetMillis;
 
@@ -119,7 +121,27 @@ public final class SimulatedNode {
     }
 
     public void saveDiskImage() {
-        diskImage = disk.copyAfterPowerLoss(scheduler.getRandom());
+        diskImage = mediaDamaged ? null : disk.copyAfterPowerLoss(scheduler.getRandom());
+    }
+
+    /** Inverts a random byte of a random file whose path ends with {@code pathSuffix}. */
+    public void flipRandomByte(String pathSuffix) {
+        Path path = scheduler.drawElement(disk.listFiles().stream()
+                .filter(file -> file.toString().endsWith(pathSuffix))
+                .toList());
+        try (DiskFile file = disk.openForRead(path)) {
+            long offset = scheduler.getRandom().nextLong(file.getSize());
+            scheduler.traceEvent(name, "has a flipped byte in", path, "at", offset);
+            disk.corruptByte(path, offset);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        mediaDamaged = true;
+        cluster.getCoverage().countState(Coverage.State.FLIPPED_BYTE);
+    }
+
+    public boolean isMediaDamaged() {
+        return mediaDamaged;
     }
 
     /**
@@ -204,6 +226,7 @@ public final class SimulatedNode {
     private void replaceDisk(MemoryDisk newDisk) {
         scheduler.traceEvent(name, "has another disk");
         disk = newDisk;
+        mediaDamaged = false;
         lostWrites = true;
         diskImage = null;
         lastDurablePosition = 0;

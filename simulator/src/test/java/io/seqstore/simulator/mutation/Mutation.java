@@ -24,7 +24,7 @@ enum Mutation {
     KEEP_LOCAL_CHECKPOINT_IN_NEW_TERM(
             "log/CopyLog", "historyId = newHistoryId; resetLocalCheckpoint();", "historyId = newHistoryId;"),
     COUNT_FSYNC_OF_OLD_TERM("log/CopyLog", "sync.term() == term", "true"),
-    NO_TERM_CONFIRMATION("primary/TermConfirmation", "return round <= completedRound;", "return true;"),
+    NO_TERM_CONFIRMATION("primary/TermConfirmation", "return completed;", "return true;"),
     READ_FROM_COPY_OUT_OF_SYNC(
             "primary/PrimaryRole", "reader != null && reader.isInSync() && group.isReconciled(reader)", "true"),
     READ_ABOVE_GLOBAL_CHECKPOINT("copy/ReadQueue", "read, version.seqNo(),", "read, -1,"),
@@ -46,13 +46,33 @@ enum Mutation {
     NO_GAP_REPAIR("primary/PeerSession", "lostSlots.forEachRange(stream::resendRange);", ""),
     NO_RETENTION_FOR_ABSENT_COPY("primary/ReplicationGroup", "|| isWithinRetention(peer)", ""),
     REPLAY_COMPACTED_HISTORY("primary/PeerSession", "report.globalCheckpoint() < unreplayableSeqNo", "false"),
+
+    PROMOTE_RECREATED_FILES(
+            "OpenCopy",
+            "member == null || creationIncarnation <= member.incarnation()",
+            "true",
+            "RestartScenarioTest#filesRecreatedDuringAnAdmissionAreNotPromoted"),
+
+    ADMIT_BEFORE_CATCH_UP("primary/InSyncManager", "&& peer.hasReached(peer.admissionSeqNo)", ""),
+    READ_BEFORE_RECONCILIATION("primary/PrimaryRole", "&& group.isReconciled(reader)", ""),
+    ACKNOWLEDGE_DUPLICATE_BEFORE_FSYNC("log/CopyLog", "if (hasPendingSync())", "if (false)"),
+    FORGET_EARLIER_ACKNOWLEDGMENTS(
+            "primary/WritePipeline", "highestAcknowledgedSeqNo = log.getMaxSeqNo();", "highestAcknowledgedSeqNo = -1;"),
     NO_PREDECESSOR_REPAIR("log/PredecessorRepair", "return changed ?", "return false ?");
 
     private final String className;
     private final String original;
     private final String replacement;
 
+    /** The scripted test that catches a mutation whose effect random seeds reach too rarely, or null. */
+    final String scenario;
+
     Mutation(String className, String original, String replacement) {
+        this(className, original, replacement, null);
+    }
+
+    Mutation(String className, String original, String replacement, String scenario) {
+        this.scenario = scenario;
         this.className = className;
         this.original = original;
         this.replacement = replacement;

@@ -1,6 +1,7 @@
 package io.seqstore.simulator.mutation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.simulator.Simulation;
 import io.seqstore.simulator.check.InvariantViolation;
@@ -12,8 +13,9 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
-/** Shows that the simulator's checks can fail: each mutation must break an invariant on a seed that otherwise passes. */
+/** Shows that the simulator's checks can fail: each mutation must break a run that otherwise passes. */
 class MutationTest {
     private static final int MAX_SEED_COUNT = 10_000;
 
@@ -30,10 +32,16 @@ class MutationTest {
         };
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, compilerArguments))
                 .isZero();
-        Method runSeed = new MutantClassLoader(directory)
-                .loadClass(Simulation.class.getName())
-                .getMethod("runSeed", long.class, Consumer.class);
+        ClassLoader loader = new MutantClassLoader(directory);
+        if (mutation.scenario == null) {
+            assertSomeSeedFails(mutation, loader);
+        } else {
+            assertScenarioFails(mutation, loader);
+        }
+    }
 
+    private static void assertSomeSeedFails(Mutation mutation, ClassLoader loader) throws ReflectiveOperationException {
+        Method runSeed = loader.loadClass(Simulation.class.getName()).getMethod("runSeed", long.class, Consumer.class);
         for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
             try {
                 runSeed.invoke(null, seed, null);
@@ -48,5 +56,15 @@ class MutationTest {
             }
         }
         throw new AssertionError(mutation + " survived seedCount=" + MAX_SEED_COUNT);
+    }
+
+    private static void assertScenarioFails(Mutation mutation, ClassLoader loader) throws ReflectiveOperationException {
+        String[] names = mutation.scenario.split("#", 2);
+        Class<?> testClass = loader.loadClass("io.seqstore.simulator.scenario." + names[0]);
+        Method testMethod = testClass.getDeclaredMethod(names[1]);
+        Object test = ReflectionSupport.newInstance(testClass);
+        ReflectionSupport.invokeMethod(testClass.getSuperclass().getDeclaredMethod("startCluster"), test);
+        assertThatThrownBy(() -> ReflectionSupport.invokeMethod(testMethod, test))
+                .isInstanceOf(AssertionError.class);
     }
 }

@@ -88,6 +88,17 @@ class FailoverScenarioTest extends Scenario {
     }
 
     @Test
+    void duplicateIsAcknowledgedOnlyOnceTheOriginalIsFsynced() {
+        replicaB.setSyncMillis(150);
+        network.holdMessages(matchSlot(replicaB, 0));
+        Reply<WriteResults> reply = startWrite(WriteAction.INDEX, "a");
+        scheduler.runFor(200);
+        network.stopHolding();
+        assertThat(network.deliverHeldMessages()).isGreaterThan(1);
+        assertThat(measureMillis(() -> awaitResult(reply))).isGreaterThanOrEqualTo(150);
+    }
+
+    @Test
     void deposedPrimaryAnswersNothing() {
         indexDocument("a");
         cutOffFromController(primary);

@@ -67,18 +67,19 @@ class MembershipScenarioTest extends Scenario {
 
     @Test
     void slowReplicaIsRemovedAndRejoinsByReplay() {
-        replicaA.setSyncMillis(600);
-        for (int number = 0; number < 15; number++) {
+        replicaA.setSyncMillis(250);
+        for (int number = 0; number < 25; number++) {
             indexDocument("a");
         }
         assertThat(isInSyncSet(replicaA)).isFalse();
+        replicaA.setSyncMillis(600);
         for (int number = 0; number < 200; number++) {
             assertThat(measureMillis(() -> indexDocument("b"))).isLessThan(50);
             scheduler.runFor(100);
         }
 
         replicaA.setSyncMillis(1);
-        assertSeqNoOnAllCopies("a", 14);
+        assertSeqNoOnAllCopies("a", 24);
         assertThat(getStatus(replicaA).recovery().mode()).isEqualTo(RecoveryStatus.Mode.OPERATIONS);
     }
 
@@ -111,6 +112,15 @@ class MembershipScenarioTest extends Scenario {
         primary.setSyncMillis(60_000);
         assertThat(measureMillis(() -> indexDocument("a"))).isLessThan(2_500);
         assertThat(isInSyncSet(primary)).isFalse();
+    }
+
+    @Test
+    void primaryWithASlowDiskIsReplaced() {
+        primary.setSyncMillis(250);
+        for (int number = 0; number < 25; number++) {
+            indexDocument("a");
+        }
+        assertThat(getShard().primaryNode()).isNotEqualTo(primary.getName());
     }
 
     @Test

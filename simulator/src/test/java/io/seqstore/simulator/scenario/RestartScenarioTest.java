@@ -3,9 +3,14 @@ package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.RecoveryStatus;
+import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RestartScenarioTest extends Scenario {
@@ -57,6 +62,35 @@ class RestartScenarioTest extends Scenario {
         assertThat(getStatus(replicaB).failure()).contains("history conflict");
         assertThat(getStatus(replicaB).globalCheckpoint()).isEqualTo(1);
         assertThat(isInSyncSet(replicaB)).isFalse();
+    }
+
+    @Test
+    void filesRecreatedDuringAnAdmissionAreNotPromoted() {
+        indexDocument("a");
+        stopAndAwaitRemoval(replicaA);
+        network.blockLink(primary.getName(), SimulatedController.ADDRESS);
+        replicaA.startProcess();
+        scheduler.runFor(200);
+        List<InSyncCopy> members = new ArrayList<>(getShard().inSyncCopies());
+        members.add(new InSyncCopy(
+                getStatus(replicaA).copyId(),
+                replicaA.getName(),
+                controller.getMetadata().getNode(replicaA.getName()).incarnation()));
+        InSyncRequest delayedAdmission =
+                new InSyncRequest(shardId, 1, getShard().inSyncVersion(), members, null);
+
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        replicaA.flipRandomByte("manifest");
+        replicaA.startProcess();
+        scheduler.runFor(200);
+        controller.commitCommand(new Command.ChangeInSyncSet(delayedAdmission));
+        scheduler.runFor(20_000);
+        assertThat(isInSyncSet(replicaA)).isTrue();
+        assertThat(getStatus(replicaA).maxSeqNo()).isEqualTo(-1);
+
+        network.unblockAllLinks();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", 0);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.seqstore.search.index.format;
 
-import java.nio.ByteBuffer;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Random access to a column. It caches one block header, so it is not thread-safe. */
@@ -11,7 +10,7 @@ public final class ColumnReader {
     private static final int HEADER_BYTES = 22;
 
     private final SegmentData segment;
-    private final ByteBuffer data;
+    private final MappedBytes data;
     private final int headersOffset;
     private final int valueCount;
     private int blockIndex = -1;
@@ -106,8 +105,8 @@ public final class ColumnReader {
         blockIndex = block;
         minimum = data.getLong(headerOffset);
         dataOffset = data.getInt(headerOffset + 16);
-        bitWidth = data.get(headerOffset + 20);
-        shift = data.get(headerOffset + 21);
+        bitWidth = data.getByte(headerOffset + 20);
+        shift = data.getByte(headerOffset + 21);
         mask = SegmentInput.getMask(bitWidth);
         segment.verifyRange(dataOffset, Math.min(headersOffset - dataOffset, BLOCK_SIZE / Byte.SIZE * bitWidth));
     }

@@ -4,7 +4,6 @@ import static io.seqstore.search.index.format.SegmentInput.getPackedBytes;
 import static io.seqstore.search.index.format.SegmentInput.readPacked;
 
 import io.seqstore.common.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRef;
@@ -23,7 +22,7 @@ final class PostingsBlock {
     int termImpact;
 
     private final SegmentData segment;
-    private final ByteBuffer data;
+    private final MappedBytes data;
     private final SegmentInput input;
     private final boolean text;
     private int[] unpacked = IntsRef.EMPTY_INTS;

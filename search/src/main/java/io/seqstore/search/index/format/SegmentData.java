@@ -3,8 +3,7 @@ package io.seqstore.search.index.format;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -23,7 +22,7 @@ public final class SegmentData {
 
     private static final int TRAILER_BYTES = 12;
 
-    final ByteBuffer data;
+    final MappedBytes data;
 
     private final Function<String, CorruptDataException> corruptionReporter;
     private final int contentBytes;
@@ -32,10 +31,10 @@ public final class SegmentData {
     private final boolean[] verifiedPages;
 
     /** {@code corruptionReporter} receives the description of a defect, and returns the exception to throw. */
-    public SegmentData(ByteBuffer data, Function<String, CorruptDataException> corruptionReporter) {
-        this.data = data.order(ByteOrder.LITTLE_ENDIAN);
+    public SegmentData(MemorySegment memory, Function<String, CorruptDataException> corruptionReporter) {
+        data = new MappedBytes(memory);
         this.corruptionReporter = corruptionReporter;
-        int trailerOffset = data.limit() - TRAILER_BYTES;
+        int trailerOffset = data.getLength() - TRAILER_BYTES;
         contentBytes = trailerOffset < 0 ? 0 : data.getInt(trailerOffset);
         int pageCount = Math.ceilDiv(contentBytes, PAGE_BYTES);
         if (contentBytes < Integer.BYTES
@@ -48,7 +47,7 @@ public final class SegmentData {
     }
 
     public int getSizeBytes() {
-        return data.limit();
+        return data.getLength();
     }
 
     /** Decodes the field directory. */
@@ -58,7 +57,7 @@ public final class SegmentData {
         int offset = data.getInt(end);
         verifyRange(offset, end - offset);
         byte[] directory = new byte[end - offset];
-        data.get(offset, directory);
+        data.copyBytes(offset, directory, 0, directory.length);
         return new WireReader(directory).readList(FieldEntry::readFrom);
     }
 
@@ -78,7 +77,7 @@ public final class SegmentData {
             verifyRange(offset, Math.min(length, contentBytes - offset));
         }
         int targetOffset = target.reserveBytes(length);
-        data.get(offset, target.getBuffer(), targetOffset, length);
+        data.copyBytes(offset, target.getBuffer(), targetOffset, length);
     }
 
     void verifyRange(int offset, int length) {
@@ -94,7 +93,9 @@ public final class SegmentData {
     private void verifyPage(int page) {
         int offset = page << PAGE_SHIFT;
         CRC32C checksum = new CRC32C();
-        checksum.update(data.slice(offset, Math.min(PAGE_BYTES, contentBytes - offset)));
+        checksum.update(data.memory()
+                .asSlice(offset, Math.min(PAGE_BYTES, contentBytes - offset))
+                .asByteBuffer());
         int expected = data.getInt(contentBytes + page * Integer.BYTES);
         if ((int) checksum.getValue() != expected) {
             throw corruptionReporter.apply(

@@ -1,15 +1,13 @@
 package io.seqstore.search.index.format;
 
-import java.nio.ByteBuffer;
-
 /** A cursor over a mapped segment. Word loads may pass the end of a value, since the file's trailer always follows. */
 final class SegmentInput {
     private static final int MAX_UNALIGNED_BITS = 56;
 
-    final ByteBuffer data;
+    final MappedBytes data;
     int offset;
 
-    SegmentInput(ByteBuffer data) {
+    SegmentInput(MappedBytes data) {
         this.data = data;
     }
 
@@ -28,13 +26,13 @@ final class SegmentInput {
     }
 
     /** Returns the packed value at {@code index} in its low bits; the caller applies the mask. */
-    static long readPacked(ByteBuffer data, int packedOffset, int index, int bitWidth) {
+    static long readPacked(MappedBytes data, int packedOffset, int index, int bitWidth) {
         int bitIndex = index * bitWidth;
         return data.getLong(packedOffset + (bitIndex >>> 3)) >>> (bitIndex & 7);
     }
 
     /** Decodes {@code count} packed values. {@code target} needs room for 7 more. */
-    static void unpackValues(ByteBuffer data, int packedOffset, int count, int bitWidth, int[] target) {
+    static void unpackValues(MappedBytes data, int packedOffset, int count, int bitWidth, int[] target) {
         int mask = (int) getMask(bitWidth);
         if (bitWidth > Byte.SIZE) {
             for (int index = 0; index < count; index++) {
@@ -53,7 +51,7 @@ final class SegmentInput {
     }
 
     int readByte() {
-        return data.get(offset++) & 0xFF;
+        return data.getByte(offset++) & 0xFF;
     }
 
     int readInt() {

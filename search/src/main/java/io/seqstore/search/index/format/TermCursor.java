@@ -6,7 +6,6 @@ import static io.seqstore.search.index.format.TermBlockEncoder.PREFIX_ESCAPE;
 import static io.seqstore.search.index.format.TermBlockEncoder.SUFFIX_ESCAPE;
 
 import io.seqstore.common.wire.LittleEndian;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
@@ -26,7 +25,7 @@ public final class TermCursor extends BaseTermsEnum {
     final TermEntry entry = new TermEntry();
 
     private final SegmentData segment;
-    private final ByteBuffer data;
+    private final MappedBytes data;
     private final SegmentInput input;
     private final boolean text;
     private final int indexOffset;

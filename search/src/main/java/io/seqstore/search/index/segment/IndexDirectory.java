@@ -7,7 +7,7 @@ import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -61,8 +61,7 @@ public final class IndexDirectory {
     public SegmentLeaf openSegment(SegmentInfo info, @Nullable FixedBitSet liveDocuments) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path.resolve(info.fileName()))) {
-            ByteBuffer bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
-                    .asByteBuffer();
+            MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             SegmentData data = new SegmentData(bytes, defect -> reportCorruption(info.fileName(), defect));
             return new SegmentLeaf(new Segment(info, data, arena), liveDocuments);
         } catch (NoSuchFileException _) {

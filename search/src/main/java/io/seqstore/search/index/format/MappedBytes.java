@@ -1,0 +1,31 @@
+package io.seqstore.search.index.format;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+
+/** Unaligned little-endian reads of a mapped file. */
+record MappedBytes(MemorySegment memory) {
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    byte getByte(int offset) {
+        return memory.get(ValueLayout.JAVA_BYTE, offset);
+    }
+
+    int getInt(int offset) {
+        return memory.get(INT, offset);
+    }
+
+    long getLong(int offset) {
+        return memory.get(LONG, offset);
+    }
+
+    void copyBytes(int offset, byte[] target, int targetOffset, int length) {
+        MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, target, targetOffset, length);
+    }
+
+    int getLength() {
+        return (int) memory.byteSize();
+    }
+}

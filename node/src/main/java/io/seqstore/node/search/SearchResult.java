@@ -66,7 +66,7 @@ public final class SearchResult {
         }
         generator.writeFieldName("max_score");
         if (queryResult.getHits().isEmpty()
-                || !(source.trackScores() || source.order().isByRelevance())) {
+                || !(source.trackScores() || source.order().startsWithRelevance())) {
             generator.writeNull();
         } else {
             generator.writeNumber(queryResult.getMaxScore());

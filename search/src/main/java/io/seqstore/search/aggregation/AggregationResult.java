@@ -20,7 +20,7 @@ interface AggregationResult {
     /** Writes the fields of the result's JSON object. */
     void renderFields(RenderContext context) throws IOException;
 
-    /** Returns the value that {@code path} selects for ordering buckets, or NaN if there were no values. */
+    /** Returns the value that {@code path} selects for ordering buckets. */
     default double getOrderValue(List<String> path) {
         throw StoreException.ofIllegalArgument(
                 "[order] cannot use " + path + " of an aggregation of type [" + getTypeName() + "]");

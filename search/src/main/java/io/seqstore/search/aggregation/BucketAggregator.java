@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * from 0; at the top level that number is the bucket, so no hash lookup is needed.
  */
 abstract class BucketAggregator implements Aggregator {
-    /** A bucket that never receives a document. */
-    private static final int EMPTY_BUCKET = Integer.MAX_VALUE;
+    /** A key, and a bucket, that never receives a document. */
+ static final int EMPTY_BUCKET = Integer.MAX_VALUE;
 
     private static final int NESTED_BUCKET_BYTES = 48;
 

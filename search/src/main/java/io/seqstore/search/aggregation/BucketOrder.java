@@ -77,7 +77,7 @@ final class BucketOrder implements Comparator<Map.Entry<TypedValue, Bucket>> {
             int comparison = switch (criterion.kind) {
                 case COUNT -> sign * Long.compare(left.getValue().documentCount, right.getValue().documentCount);
                 case KEY -> sign * left.getKey().compareTo(right.getKey());
-                // NaN, a metric without values, is last in both directions.
+                // NaN, an average without values, is last in both directions.
                 case METRIC ->
                     Double.compare(
                             sign * left.getValue().getOrderValue(criterion.path),

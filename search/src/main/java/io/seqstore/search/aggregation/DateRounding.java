@@ -121,7 +121,7 @@ final class DateRounding {
             return start;
         }
         // A local start that the transition skipped moves to the transition.
-        return earlierStart >= transitionMillis ? transitionMillis : roundInstant(earlierStart);
+        return earlierStart >= transitionMillis ? transitionMillis : roundInstant(transitionMillis - 1);
     }
 
     private long getZoneOffsetMillis(long instant) {

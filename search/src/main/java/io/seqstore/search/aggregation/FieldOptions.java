@@ -45,7 +45,7 @@ record FieldOptions(
     }
 
     private ValueSource applyMissing(ValueSource source) {
-        ValueFormat format = createFormat(source.getFormat());
+        ValueFormat format = source.getType().isFloatingPoint() ? ValueFormat.RAW : createFormat(source.getFormat());
         return missing == null ? source : source.withMissing(format.parseValue(missing, source.getNowMillis()));
     }
 }

@@ -60,22 +60,26 @@ final class HistogramAggregation implements Aggregation {
 
     @Override
     public AggregationResult createResult() {
-        return new Result(null);
+        return new Result(null, Bucket.createEmpty(children));
     }
 
-    final class Result extends KeyedResult {
-        Result(@Nullable FieldFormat fieldFormat) {
-            super(HistogramAggregation.this.options, fieldFormat, children);
+    @Override public long estimateResultBytes() { return children.estimateBucketBytes(); }
+
+final class Result extends KeyedResult {
+        /** Fills gaps. It comes from the shards because its sub-aggregations carry the types of their fields. */
+private final Bucket emptyBucket;
+
+Result(@Nullable FieldFormat fieldFormat, Bucket emptyBucket) { super(HistogramAggregation.this.options, fieldFormat, children); this.emptyBucket = emptyBucket;
         }
 
         @Override
         void writeState(WireWriter writer) {
-            writeBuckets(buckets.entrySet(), writer);
+            writeBuckets(buckets.entrySet(), writer); emptyBucket.writeTo(writer);
         }
 
         @Override
         void mergeState(WireReader reader, SearchTask task) {
-            mergeBuckets(reader, task);
+            mergeBuckets(reader, task); emptyBucket.mergeFrom(reader, task);
         }
 
         @Override
@@ -122,7 +126,7 @@ final class HistogramAggregation implements Aggregation {
             firstKey = Double.isNaN(minimum) ? firstKey : Math.min(firstKey, scale.getExtendedKey(minimum));
             lastKey = Double.isNaN(maximum) ? lastKey : Math.max(lastKey, scale.getExtendedKey(maximum));
             Map<TypedValue, Bucket> allBuckets = new TreeMap<>(buckets);
-            Bucket emptyBucket = Bucket.createEmpty(children);
+            
             for (long key = firstKey; key <= lastKey; key = scale.getNextKey(key)) {
                 allBuckets.putIfAbsent(TypedValue.ofNumber(scale.getKeyType(), key), emptyBucket);
                 RenderContext.checkBucketCount(allBuckets.size());

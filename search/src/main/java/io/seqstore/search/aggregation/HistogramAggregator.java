@@ -87,7 +87,7 @@ final class HistogramAggregator extends BucketAggregator {
 
     @Override
     public AggregationResult buildResult(int parentBucket) throws IOException {
-        HistogramAggregation.Result result = aggregation.new Result(source.getResultFormat());
+        HistogramAggregation.Result result = aggregation.new Result(source.getResultFormat(), buildBucket(parentBucket, EMPTY_BUCKET));
         for (int key : getKeys(parentBucket)) {
             result.buckets.put(dictionary.getValue(key), buildBucket(parentBucket, key));
         }

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The non-empty buckets of an aggregation whose request lists its buckets, by their index in that list. */
+/** The buckets of an aggregation whose request lists its buckets, by their index in that list. */
 final class NumberedBuckets {
     private final Aggregations children;
     private final Map<Integer, Bucket> buckets = new HashMap<>();
@@ -16,10 +16,11 @@ final class NumberedBuckets {
         this.children = children;
     }
 
-    static NumberedBuckets build(Aggregations children, BucketAggregator aggregator, int parentBucket)
+    /** Includes the empty buckets, whose sub-aggregations carry the types of their fields. */
+static NumberedBuckets build(Aggregations children, BucketAggregator aggregator, int parentBucket, int bucketCount)
             throws IOException {
         NumberedBuckets result = new NumberedBuckets(children);
-        for (int key : aggregator.getKeys(parentBucket)) {
+        for (int key = 0; key < bucketCount; key++) {
             result.buckets.put(key, aggregator.buildBucket(parentBucket, key));
         }
         return result;

@@ -57,9 +57,9 @@ public final class RenderContext {
         }
     }
 
-    /** Writes NaN as null, and adds {@code <name>_as_string} if the format has a text form. */
+    /** Writes a value that is not finite as null, and adds {@code <name>_as_string} if the format has a text form. */
     void writeMetric(String name, double value, ValueFormat format) throws IOException {
-        if (Double.isNaN(value)) {
+        if (!Double.isFinite(value)) {
             generator.writeNullField(name);
             return;
         }

@@ -88,8 +88,8 @@ record StatsAggregation(String type, FieldOptions options) implements Aggregatio
         private double getMetric(String name) {
             return switch (name) {
                 case "count", "value_count" -> (double) count;
-                case "min" -> count == 0 ? Double.NaN : minimum;
-                case "max" -> count == 0 ? Double.NaN : maximum;
+                case "min" -> minimum;
+                case "max" -> maximum;
                 case "avg" -> getSum() / count;
                 case "sum" -> getSum();
                 default ->

@@ -95,8 +95,7 @@ final class TermsAggregation implements Aggregation {
                     .toList();
         }
 
-        private long countDocumentsOutside(List<Map.Entry<TypedValue, Bucket>> selected) {
-            return buckets.values().stream()
+        private long countDocumentsOutside(List<Map.Entry<TypedValue, Bucket>> selected, int minimumCount) { return buckets.values().stream().filter(bucket -> bucket.documentCount >= minimumCount)
                             .mapToLong(bucket -> bucket.documentCount)
                             .sum()
                     - selected.stream()
@@ -111,7 +110,7 @@ final class TermsAggregation implements Aggregation {
             } else {
                 List<Map.Entry<TypedValue, Bucket>> selected = selectBuckets(shardSize, 0);
                 recordDroppedBuckets(
-                        countDocumentsOutside(selected), selected.getLast().getValue());
+                        countDocumentsOutside(selected, 0), selected.getLast().getValue());
                 writeBuckets(selected, writer);
             }
             writer.writeVarLong(otherDocumentCount).writeSignedVarLong(countError);
@@ -136,7 +135,7 @@ final class TermsAggregation implements Aggregation {
             ValueFormat format = getFormat(ValueType.STRING);
             context.generator.writeNumberField("doc_count_error_upper_bound", countError);
             context.generator.writeNumberField(
-                    "sum_other_doc_count", otherDocumentCount + countDocumentsOutside(selected));
+                    "sum_other_doc_count", otherDocumentCount + countDocumentsOutside(selected, minDocumentCount));
             context.startBuckets(false);
             for (Map.Entry<TypedValue, Bucket> entry : selected) {
                 context.startBucket("");

@@ -61,10 +61,7 @@ final class TextQueries {
         List<BytesRef> terms = tokens.stream().map(Token::term).toList();
         if (options.isPhrase() && terms.size() > 1) {
             int[] positions = tokens.stream().mapToInt(Token::position).toArray();
-            context.recordHighlight(
-                    options.slop() == 0
-                            ? highlight -> highlight.addPhrase(field, terms, positions)
-                            : highlight -> highlight.addTerms(field, terms::contains));
+            context.recordHighlight(highlight -> highlight.addPhrase(field, terms, positions, options.slop()));
             return field.newPhraseQuery(terms, positions, options.slop());
         }
         List<Query> clauses = terms.stream()

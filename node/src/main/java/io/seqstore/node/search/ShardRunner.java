@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -108,7 +109,9 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
                     context.viewsByShardIndex.computeIfAbsent(
                             target.shardIndex(), _ -> views.openView(target.shardId(), seqNo)));
             return null;
-        } catch (IOException | RuntimeException e) {
+        } catch (CorruptDataException e) {
+// The reader has already failed the copy or discarded its search index.
+return new StoreException(503, "corrupt_index_exception", String.valueOf(e.getMessage()), e); } catch (IOException | RuntimeException e) {
             StoreException error = StoreException.from(e);
             logIfUnexpected(error);
             return error;

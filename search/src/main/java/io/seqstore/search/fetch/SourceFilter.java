@@ -41,7 +41,7 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
         try (JsonParser parser = Json.MAPPER.createParser(source);
                 JsonGenerator generator = new FilteringGeneratorDelegate(
                         Json.MAPPER.createGenerator(output),
-                        new PathFilter("", includes.isEmpty()),
+                        new PathFilter("", includes.isEmpty(), false),
                         TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH,
                         true)) {
             while (parser.nextToken() != null) {
@@ -59,7 +59,9 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
         private final String pathPrefix;
         private final boolean isIncluded;
 
-        PathFilter(String pathPrefix, boolean isIncluded) {
+        private final boolean isArrayElement;
+
+PathFilter(String pathPrefix, boolean isIncluded, boolean isArrayElement) { this.isArrayElement = isArrayElement;
             this.pathPrefix = pathPrefix;
             this.isIncluded = isIncluded;
         }
@@ -77,8 +79,9 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
                 includesChild = includesChild || Wildcards.matchesAny(includes, path);
                 prefix = path + ".";
             }
-            return includesChild && excludes.isEmpty() ? INCLUDE_ALL : new PathFilter(prefix, includesChild);
-        }
+            return includesChild && excludes.isEmpty() ? INCLUDE_ALL : new PathFilter(prefix, includesChild, false); }
+
+@Override public TokenFilter includeElement(int index) { return new PathFilter(pathPrefix, isIncluded, true); }
 
         @Override
         public boolean includeEmptyArray(boolean contentsFiltered) {
@@ -87,7 +90,7 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
 
         @Override
         public boolean includeEmptyObject(boolean contentsFiltered) {
-            return isIncluded;
+            return isIncluded && !(isArrayElement && contentsFiltered);
         }
 
         @Override

@@ -31,7 +31,7 @@ public final class SortColumn {
     private final ValueType type;
     private final ValueFormat format;
     private final Column column;
-    private final long nowMillis;
+    private final long nowMillis; private final boolean isMapped;
     private final @Nullable TypedValue missingValue;
     private long missingRank;
 
@@ -43,7 +43,7 @@ public final class SortColumn {
         this.format = new ValueFormat(source.getFormat(), key.datePattern(), ZoneOffset.UTC);
         this.column = new Column(source);
         this.nowMillis = context.getNowMillis();
-        boolean isMapped = source.getResultFormat() != null;
+        this.isMapped = source.getResultFormat() != null;
         this.missingValue = key.missingValue() == null
                 ? null
                 : isMapped ? format.parseValue(key.missingValue(), nowMillis) : parseSortValue(key.missingValue());
@@ -153,7 +153,7 @@ public final class SortColumn {
             } else if (type.isFloatingPoint()) {
                 generator.writeString(isHighest ? "Infinity" : "-Infinity");
             } else {
-                generator.writeNumber(isHighest ? Long.MAX_VALUE : Long.MIN_VALUE);
+                generator.writeNumber(getMissingNumber());
             }
         } else if (value.type().isDate() && key.datePattern() != null) {
             generator.writeString(format.formatValue(value));
@@ -172,15 +172,17 @@ public final class SortColumn {
         boolean isHighest = key.missingFirst() == key.descending();
         String text = value.asText();
         if (value.isNull()
-                || (value.isNumber() && value.asLong() == (isHighest ? Long.MAX_VALUE : Long.MIN_VALUE))
+                || (value.isNumber() && value.asLong() == getMissingNumber())
                 || (!type.isBinary() && text.equals(isHighest ? "Infinity" : "-Infinity"))) {
             return null;
         }
         if (value.isNumber() && !type.isFloatingPoint()) {
             return value.isIntegralNumber()
-                    ? TypedValue.ofNumber(type.isBinary() ? ValueType.LONG : type, value.asLong())
+                    ? TypedValue.ofNumber(type.isBinary() || !isMapped ? ValueType.LONG : type, value.asLong())
                     : TypedValue.ofDouble(ValueType.DOUBLE, value.asDouble());
         }
         return format.parseValue(JsonFields.requireScalar("search_after", value), nowMillis);
     }
+
+private long getMissingNumber() { long highest = type == ValueType.BOOLEAN ? Integer.MAX_VALUE : Long.MAX_VALUE; return key.missingFirst() == key.descending() ? highest : ~highest; }
 }

@@ -55,7 +55,7 @@ public record SortKey(
                     case "keyword", "" -> ValueType.STRING;
                     case "ip" -> ValueType.IP;
                     case "double", "float", "half_float" -> ValueType.DOUBLE;
-                    case "date" -> ValueType.DATE;
+                    case "boolean" -> ValueType.BOOLEAN; case "date" -> ValueType.DATE;
                     default -> ValueType.LONG;
                 },
                 fields.getString("format"));

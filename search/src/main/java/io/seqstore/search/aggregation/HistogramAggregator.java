@@ -1,5 +1,7 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.query.ValueBlock;
+import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.ValueFormat;
@@ -46,7 +48,26 @@ final class HistogramAggregator extends BucketAggregator {
         column.openSegment(segment);
     }
 
-    @Override
+    /** A block whose values all lie in one bucket is counted without reading them. */
+@Override public void collectSegment(SegmentMatches matches) throws IOException {
+int maxDocument = matches.getSegment().reader().maxDoc();
+if (!isCountOnly() || !column.isDense() || matches.getKnownCount() <= maxDocument / DocumentBatch.CAPACITY) { matches.forEachBatch(this::collectBatch); return; }
+for (ValueBlock block : ValueBlock.readBlocks(column.getSkipper(), maxDocument)) {
+int matchCount = matches.countRange(block.start(), block.end());
+if (matchCount > 0 && currentRun.contains(block.minimum()) && currentRun.contains(block.maximum())) { countRun(currentRun, matchCount); }
+else if (matchCount > 0) { matches.forEachBatch(block.start(), block.end(), this::countDenseBatch); } } }
+
+private void countDenseBatch(DocumentBatch batch) throws IOException {
+int valueCount = column.readValues(batch);
+long[] values = column.values;
+int index = 0;
+while (index < valueCount) { int start = index; Run run = findRun(values[index++]);
+while (index < valueCount && run.contains(values[index])) { index++; }
+countRun(run, index - start); } }
+
+private void countRun(Run run, int documentCount) { if (run.key != NO_KEY) { addCount(run.key, documentCount); } }
+
+@Override
     void assignKeys(DocumentBatch batch) throws IOException {
         int valueCount = column.readValues(batch);
         int lastKey = NO_KEY;

@@ -16,7 +16,7 @@ public final class ShardAggregator implements AutoCloseable {
 
     public void collectSegment(SegmentMatches matches) throws IOException {
         group.startSegment(matches.getSegment());
-        matches.forEachBatch(group::collectBatch);
+        for (Aggregator aggregator : group.aggregators) { aggregator.collectSegment(matches); }
     }
 
     public AggregationResults buildResults() throws IOException {

@@ -1,5 +1,7 @@
 package io.seqstore.search.aggregation;
 
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.index.TermsEnum;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -51,7 +53,21 @@ final class TermsAggregator extends BucketAggregator {
         }
     }
 
-    @Override
+    /** Without sub-aggregations, counts by ordinal and translates each ordinal once. */
+@Override public void collectSegment(SegmentMatches matches) throws IOException {
+if (!isCountOnly() || !source.getType().isBinary() || matches.getKnownCount() < column.getOrdinalCount() / 8) { matches.forEachBatch(this::collectBatch); return; }
+TermsEnum terms = matches.isWholeSegment() && (column.isDense() || aggregation.options.missing() == null) ? column.getTermCounts() : null;
+if (terms != null) {
+for (BytesRef term = terms.next(); term != null; term = terms.next()) { countTerm(term, terms.docFreq()); }
+return; }
+int[] counts = keysByOrdinal; // All zero, and not needed for translation on this path.
+matches.forEachBatch(batch -> { int valueCount = column.readValues(batch); long[] ordinals = column.values;
+for (int index = 0; index < valueCount; index++) { counts[(int) ordinals[index]]++; } });
+for (int ordinal = 0; ordinal < column.getOrdinalCount(); ordinal++) { if (counts[ordinal] > 0) { countTerm(column.lookUpOrdinal(ordinal), counts[ordinal]); } } }
+
+private void countTerm(BytesRef term, int documentCount) { int key = applyKeyFilters(dictionary.addBytes(term)); if (!excludedKeys.get(key)) { addCount(key, documentCount); } }
+
+@Override
     void assignKeys(DocumentBatch batch) throws IOException {
         int valueCount = column.readValues(batch);
         for (int index = 0; index < valueCount; index++) {

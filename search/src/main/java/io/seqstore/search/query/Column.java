@@ -1,5 +1,6 @@
 package io.seqstore.search.query;
 
+import org.apache.lucene.index.TermsEnum;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.search.mapping.FieldKind;
@@ -33,7 +34,7 @@ public final class Column {
     private int[] sparsePositions = new int[0];
     private SortedSetDocValues terms = DocValues.emptySortedSet();
     private @Nullable LeafReader reader;
-    private @Nullable NumericDocValues denseNumbers;
+    private @Nullable NumericDocValues denseValues;
     private int lastDocument;
 
     public Column(ValueSource source) {
@@ -48,15 +49,14 @@ public final class Column {
 
     private void openIterators(LeafReader leaf) throws IOException {
         lastDocument = -1;
-        if (source.getType().isBinary() && !source.variants.isEmpty()) {
-            terms = source.variants.getFirst().getTermValues(leaf);
-        }
+        
         for (int variant = 0; variant < numbers.length; variant++) {
             numbers[variant] = source.variants.get(variant).getNumericValues(leaf);
         }
         DocValuesSkipper skipper = getSkipper();
-        denseNumbers =
+        denseValues =
                 skipper != null && skipper.docCount() == leaf.maxDoc() ? DocValues.unwrapSingleton(numbers[0]) : null;
+if (source.getType().isBinary() && !source.variants.isEmpty()) { terms = source.variants.getFirst().getTermValues(leaf); denseValues = source.variants.getFirst().getDenseOrdinals(leaf); }
     }
 
     /** Returns the value ranges of the open segment and of its blocks, if they are known. */
@@ -66,9 +66,12 @@ public final class Column {
                 : null;
     }
 
-    /** Returns whether every document of the open segment has exactly one number. */
+    /** Returns the open segment's terms in ordinal order with their document frequencies, if the field has terms. */
+public @Nullable TermsEnum getTermCounts() throws IOException { return terms.getValueCount() == 0 ? null : source.variants.getFirst().getTermCounts(requireNonNull(reader)); }
+
+/** Returns whether every document of the open segment has exactly one value. */
     public boolean isDense() {
-        return denseNumbers != null;
+        return denseValues != null;
     }
 
     /** Fills {@link #values} and {@link #positions} and returns their length. Batches may come in any order. */
@@ -77,8 +80,8 @@ public final class Column {
             openIterators(requireNonNull(reader));
         }
         lastDocument = batch.documents[batch.count - 1];
-        if (denseNumbers != null && !batch.hasDuplicates) {
-            denseNumbers.longValues(batch.count, batch.documents, values, 0);
+        if (denseValues != null && !batch.hasDuplicates) {
+            denseValues.longValues(batch.count, batch.documents, values, 0);
             positions = IDENTITY;
             return batch.count;
         }

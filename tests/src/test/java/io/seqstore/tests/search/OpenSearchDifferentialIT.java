@@ -85,9 +85,12 @@ private static final String PARAMETERS = "?typed_keys=true&request_cache=false";
         compareRandomRequests(queries -> {
             RandomValues values = queries.values();
             RandomQueries.Field field = values.isOneIn(3) ? queries.selectDateField() : queries.selectValueField();
-            return "{\"sort\":[{\"" + field.name() + "\":{\"order\":" + values.selectOne("\"asc\"", "\"desc\"")
-                    + values.nextOption("missing", "\"_first\"", "\"_last\"") + values.nextOption("mode", "\"min\"", "\"max\"") + "}},{\"uid\":\"desc\"}]"
-                    + (values.isOneIn(2) ? values.nextOption("from", "3", "200") : values.nextOption("search_after", "[" + field.generator().get() + ",1000]"))
+// OpenSearch does not answer if documents without a date_nanos value sort lowest, and takes booleans only as numbers.
+boolean isNanos = field.name().equals("precise");
+String direction = isNanos ? "\"asc\"" : values.selectOne("\"asc\"", "\"desc\"") + values.nextOption("missing", "\"_first\"", "\"_last\"");
+String afterValue = field.name().equals("ok") ? values.selectOne("0", "1") : field.generator().get();
+            return "{\"sort\":[{\"" + field.name() + "\":{\"order\":" + direction + values.nextOption("mode", "\"min\"", "\"max\"") + "}},{\"uid\":\"desc\"}]"
+                    + (values.isOneIn(2) ? values.nextOption("from", "3", "200") : values.nextOption("search_after", "[" + afterValue + ",1000]"))
                     + values.nextOption("size", "1", "50") + values.nextOption("track_total_hits", "true", "false", "5")
                     + values.nextOption("query", queries.createQuery(1)) 
                     + values.nextOption("_source", "false", "\"client.ip\"", "[\"t*\",\"client\"]", "{\"excludes\":[\"*.port\",\"message\"]}")

@@ -1,5 +1,6 @@
 package io.seqstore.search.query.sort;
 
+import io.seqstore.search.query.ValueBlock;
 import io.seqstore.search.query.SegmentMatches;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,8 +18,7 @@ public final class FieldHitCollector {
     /** Each window needs a new scorer, so windows grow quickly. */
     private static final int WINDOW_GROWTH_FACTOR = 4;
 
-    private record Block(int start, int end, long minimumRank, long maximumRank, boolean hasMissingValues) {}
-
+    
     private final TopHits topHits;
     private final SortColumn column;
     private final HitCounter counter;
@@ -49,14 +49,11 @@ public final class FieldHitCollector {
         boolean isCounted = matches.getKnownCount() >= 0;
         int maxDocument = matches.getSegment().reader().maxDoc();
         DocValuesSkipper skipper = column.getSkipper();
-        Block whole = skipper == null
-                ? new Block(0, maxDocument, Long.MIN_VALUE, Long.MAX_VALUE, true)
-                : new Block(0, maxDocument, skipper.minValue(), skipper.maxValue(), skipper.docCount() < maxDocument);
-        if (!mustVisit(whole, isCounted)) {
+        if (!mustVisit(ValueBlock.ofSegment(skipper, maxDocument), isCounted)) {
             return;
         }
-        List<Block> ascendingBlocks = skipper == null ? List.of(whole) : readBlocks(skipper, maxDocument);
-        List<Block> blocks = column.key.descending() ? ascendingBlocks.reversed() : ascendingBlocks;
+        List<ValueBlock> ascendingBlocks = ValueBlock.readBlocks(skipper, maxDocument);
+        List<ValueBlock> blocks = column.key.descending() ? ascendingBlocks.reversed() : ascendingBlocks;
         long windowSize = 1;
         int first = 0;
         while (first < blocks.size()) {
@@ -67,8 +64,8 @@ public final class FieldHitCollector {
             if (end > first) {
                 int matchCount = collectWindow(
                         matches,
-                        Math.min(blocks.get(first).start, blocks.get(end - 1).start),
-                        Math.max(blocks.get(first).end, blocks.get(end - 1).end));
+                        Math.min(blocks.get(first).start(), blocks.get(end - 1).start()),
+                        Math.max(blocks.get(first).end(), blocks.get(end - 1).end()));
                 counter.addMatches(isCounted ? 0 : matchCount);
                 windowSize = Math.min(blocks.size(), windowSize * WINDOW_GROWTH_FACTOR);
             }
@@ -83,25 +80,10 @@ public final class FieldHitCollector {
                 : matches.forEachBatch(start, end, consumer);
     }
 
-    private boolean mustVisit(Block block, boolean isCounted) {
-        return topHits.isCompetitive(block.minimumRank, block.maximumRank)
-                || (block.hasMissingValues && topHits.isCompetitive(column.getMissingRank(), column.getMissingRank()))
+    private boolean mustVisit(ValueBlock block, boolean isCounted) {
+        return topHits.isCompetitive(block.minimum(), block.maximum())
+                || (block.hasMissingValues() && topHits.isCompetitive(column.getMissingRank(), column.getMissingRank()))
                 || (!isCounted && !counter.isLimitExceeded());
     }
 
-    /** Returns blocks that cover all documents; the skipper's own omit those without a value. */
-    private static List<Block> readBlocks(DocValuesSkipper skipper, int maxDocument) throws IOException {
-        List<Block> blocks = new ArrayList<>();
-        for (int start = 0; start < maxDocument; start = blocks.getLast().end) {
-            skipper.advance(start);
-            if (skipper.minDocID(0) == DocIdSetIterator.NO_MORE_DOCS) {
-                blocks.add(new Block(start, maxDocument, Long.MAX_VALUE, Long.MIN_VALUE, true));
-            } else {
-                int end = Math.min(maxDocument, skipper.maxDocID(0) + 1);
-                blocks.add(new Block(
-                        start, end, skipper.minValue(0), skipper.maxValue(0), skipper.docCount(0) < end - start));
-            }
-        }
-        return blocks;
-    }
 }

@@ -30,9 +30,10 @@ import java.util.function.Supplier;
 
 /** Search on one node: it coordinates requests, and serves other coordinators from its own copies. Thread-safe. */
 public final class SearchService implements AutoCloseable {
-    private static final int MAX_CONCURRENT_SEARCH_COUNT = 2000; private static final int MAX_ATTEMPT_COUNT = 3;
-/** Lets a copy that failed during a fetch close, so that the next attempt uses another. */
-private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final int MAX_CONCURRENT_SEARCH_COUNT = 2000;
+    private static final int MAX_ATTEMPT_COUNT = 3;
+    /** Lets a copy that failed during a fetch close, so that the next attempt uses another. */
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
     /** The in-sync copies that did and did not index the acknowledged writes. */
     public record RefreshCounts(int successfulCopies, int failedCopies) {}
@@ -99,9 +100,17 @@ private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
     /** Runs a search, or opens a scroll and returns its first page. Blocks. */
     public SearchResult executeSearch(SearchRequest request, SearchTask task) throws IOException, InterruptedException {
-        for (int attempt = 1; ; attempt++) { try { return executeOnce(request, task); }
-catch (DistributedSearch.FetchFailedException e) { if (attempt == MAX_ATTEMPT_COUNT) { throw e; }
-Thread.sleep(RETRY_DELAY); } } }
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return executeOnce(request, task);
+            } catch (DistributedSearch.FetchFailedException e) {
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
+    }
 
     private SearchResult executeOnce(SearchRequest request, SearchTask task) throws IOException, InterruptedException {
         DistributedSearch search = openSearch(request);

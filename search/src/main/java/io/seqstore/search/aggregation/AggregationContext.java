@@ -7,6 +7,9 @@ final class AggregationContext implements AutoCloseable {
     private static final long RESERVATION_STEP_BYTES = 64 * 1024;
 
     private final QueryContext shard;
+    /** Set while a histogram builds the bucket that fills its gaps, in which a terms aggregation lists no terms. */
+    boolean isBuildingGapBucket;
+
     private long usedBytes;
     private long reservedBytes;
 

@@ -1,7 +1,7 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.SegmentMatches;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 
@@ -11,8 +11,10 @@ interface Aggregator {
 
     void collectBatch(DocumentBatch batch) throws IOException;
 
-/** Collects all matches of the started segment, at the top level. */
-default void collectSegment(SegmentMatches matches) throws IOException { matches.forEachBatch(this::collectBatch); }
+    /** Collects all matches of the started segment, at the top level. */
+    default void collectSegment(SegmentMatches matches) throws IOException {
+        matches.forEachBatch(this::collectBatch);
+    }
 
     /** Call at most once per {@code parentBucket}, after the last batch. The bucket may have received no document. */
     AggregationResult buildResult(int parentBucket) throws IOException;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class BucketAggregator implements Aggregator {
     /** A key, and a bucket, that never receives a document. */
- static final int EMPTY_BUCKET = Integer.MAX_VALUE;
+    static final int EMPTY_BUCKET = Integer.MAX_VALUE;
 
     private static final int NESTED_BUCKET_BYTES = 48;
 

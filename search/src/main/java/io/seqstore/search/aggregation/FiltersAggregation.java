@@ -106,7 +106,8 @@ record FiltersAggregation(
 
             @Override
             public AggregationResult buildResult(int parentBucket) throws IOException {
-                return new Result(NumberedBuckets.build(FiltersAggregation.this.children, this, parentBucket, names.size()));
+                return new Result(
+                        NumberedBuckets.build(FiltersAggregation.this.children, this, parentBucket, names.size()));
             }
         };
     }

@@ -63,23 +63,30 @@ final class HistogramAggregation implements Aggregation {
         return new Result(null, Bucket.createEmpty(children));
     }
 
-    @Override public long estimateResultBytes() { return children.estimateBucketBytes(); }
+    @Override
+    public long estimateResultBytes() {
+        return children.estimateBucketBytes();
+    }
 
-final class Result extends KeyedResult {
+    final class Result extends KeyedResult {
         /** Fills gaps. It comes from the shards because its sub-aggregations carry the types of their fields. */
-private final Bucket emptyBucket;
+        private final Bucket emptyBucket;
 
-Result(@Nullable FieldFormat fieldFormat, Bucket emptyBucket) { super(HistogramAggregation.this.options, fieldFormat, children); this.emptyBucket = emptyBucket;
+        Result(@Nullable FieldFormat fieldFormat, Bucket emptyBucket) {
+            super(HistogramAggregation.this.options, fieldFormat, children);
+            this.emptyBucket = emptyBucket;
         }
 
         @Override
         void writeState(WireWriter writer) {
-            writeBuckets(buckets.entrySet(), writer); emptyBucket.writeTo(writer);
+            writeBuckets(buckets.entrySet(), writer);
+            emptyBucket.writeTo(writer);
         }
 
         @Override
         void mergeState(WireReader reader, SearchTask task) {
-            mergeBuckets(reader, task); emptyBucket.mergeFrom(reader, task);
+            mergeBuckets(reader, task);
+            emptyBucket.mergeFrom(reader, task);
         }
 
         @Override
@@ -126,7 +133,7 @@ Result(@Nullable FieldFormat fieldFormat, Bucket emptyBucket) { super(HistogramA
             firstKey = Double.isNaN(minimum) ? firstKey : Math.min(firstKey, scale.getExtendedKey(minimum));
             lastKey = Double.isNaN(maximum) ? lastKey : Math.max(lastKey, scale.getExtendedKey(maximum));
             Map<TypedValue, Bucket> allBuckets = new TreeMap<>(buckets);
-            
+
             for (long key = firstKey; key <= lastKey; key = scale.getNextKey(key)) {
                 allBuckets.putIfAbsent(TypedValue.ofNumber(scale.getKeyType(), key), emptyBucket);
                 RenderContext.checkBucketCount(allBuckets.size());

@@ -1,9 +1,9 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.ValueBlock;
-import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.SegmentMatches;
+import io.seqstore.search.query.ValueBlock;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
@@ -49,25 +49,44 @@ final class HistogramAggregator extends BucketAggregator {
     }
 
     /** A block whose values all lie in one bucket is counted without reading them. */
-@Override public void collectSegment(SegmentMatches matches) throws IOException {
-int maxDocument = matches.getSegment().reader().maxDoc();
-if (!isCountOnly() || !column.isDense() || matches.getKnownCount() <= maxDocument / DocumentBatch.CAPACITY) { matches.forEachBatch(this::collectBatch); return; }
-for (ValueBlock block : ValueBlock.readBlocks(column.getSkipper(), maxDocument)) {
-int matchCount = matches.countRange(block.start(), block.end());
-if (matchCount > 0 && currentRun.contains(block.minimum()) && currentRun.contains(block.maximum())) { countRun(currentRun, matchCount); }
-else if (matchCount > 0) { matches.forEachBatch(block.start(), block.end(), this::countDenseBatch); } } }
+    @Override
+    public void collectSegment(SegmentMatches matches) throws IOException {
+        int maxDocument = matches.getSegment().reader().maxDoc();
+        if (!isCountOnly() || !column.isDense() || matches.getKnownCount() <= maxDocument / DocumentBatch.CAPACITY) {
+            matches.forEachBatch(this::collectBatch);
+            return;
+        }
+        for (ValueBlock block : ValueBlock.readBlocks(column.getSkipper(), maxDocument)) {
+            int matchCount = matches.countRange(block.start(), block.end());
+            if (matchCount > 0 && currentRun.contains(block.minimum()) && currentRun.contains(block.maximum())) {
+                countRun(currentRun, matchCount);
+            } else if (matchCount > 0) {
+                matches.forEachBatch(block.start(), block.end(), this::countDenseBatch);
+            }
+        }
+    }
 
-private void countDenseBatch(DocumentBatch batch) throws IOException {
-int valueCount = column.readValues(batch);
-long[] values = column.values;
-int index = 0;
-while (index < valueCount) { int start = index; Run run = findRun(values[index++]);
-while (index < valueCount && run.contains(values[index])) { index++; }
-countRun(run, index - start); } }
+    private void countDenseBatch(DocumentBatch batch) throws IOException {
+        int valueCount = column.readValues(batch);
+        long[] values = column.values;
+        int index = 0;
+        while (index < valueCount) {
+            int start = index;
+            Run run = findRun(values[index++]);
+            while (index < valueCount && run.contains(values[index])) {
+                index++;
+            }
+            countRun(run, index - start);
+        }
+    }
 
-private void countRun(Run run, int documentCount) { if (run.key != NO_KEY) { addCount(run.key, documentCount); } }
+    private void countRun(Run run, int documentCount) {
+        if (run.key != NO_KEY) {
+            addCount(run.key, documentCount);
+        }
+    }
 
-@Override
+    @Override
     void assignKeys(DocumentBatch batch) throws IOException {
         int valueCount = column.readValues(batch);
         int lastKey = NO_KEY;
@@ -108,7 +127,11 @@ private void countRun(Run run, int documentCount) { if (run.key != NO_KEY) { add
 
     @Override
     public AggregationResult buildResult(int parentBucket) throws IOException {
-        HistogramAggregation.Result result = aggregation.new Result(source.getResultFormat(), buildBucket(parentBucket, EMPTY_BUCKET));
+        boolean wasBuildingGapBucket = context.isBuildingGapBucket;
+        context.isBuildingGapBucket = true;
+        HistogramAggregation.Result result =
+                aggregation.new Result(source.getResultFormat(), buildBucket(parentBucket, EMPTY_BUCKET));
+        context.isBuildingGapBucket = wasBuildingGapBucket;
         for (int key : getKeys(parentBucket)) {
             result.buckets.put(dictionary.getValue(key), buildBucket(parentBucket, key));
         }

@@ -17,7 +17,7 @@ final class NumberedBuckets {
     }
 
     /** Includes the empty buckets, whose sub-aggregations carry the types of their fields. */
-static NumberedBuckets build(Aggregations children, BucketAggregator aggregator, int parentBucket, int bucketCount)
+    static NumberedBuckets build(Aggregations children, BucketAggregator aggregator, int parentBucket, int bucketCount)
             throws IOException {
         NumberedBuckets result = new NumberedBuckets(children);
         for (int key = 0; key < bucketCount; key++) {

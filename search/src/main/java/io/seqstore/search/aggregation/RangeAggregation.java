@@ -100,7 +100,8 @@ final class RangeAggregation implements Aggregation {
 
             @Override
             public AggregationResult buildResult(int parentBucket) throws IOException {
-                return new Result(source.getResultFormat(), NumberedBuckets.build(children, this, parentBucket, ranges.length));
+                return new Result(
+                        source.getResultFormat(), NumberedBuckets.build(children, this, parentBucket, ranges.length));
             }
         };
     }

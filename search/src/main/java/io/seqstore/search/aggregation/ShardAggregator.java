@@ -16,7 +16,9 @@ public final class ShardAggregator implements AutoCloseable {
 
     public void collectSegment(SegmentMatches matches) throws IOException {
         group.startSegment(matches.getSegment());
-        for (Aggregator aggregator : group.aggregators) { aggregator.collectSegment(matches); }
+        for (Aggregator aggregator : group.aggregators) {
+            aggregator.collectSegment(matches);
+        }
     }
 
     public AggregationResults buildResults() throws IOException {

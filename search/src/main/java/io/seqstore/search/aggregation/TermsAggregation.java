@@ -95,7 +95,9 @@ final class TermsAggregation implements Aggregation {
                     .toList();
         }
 
-        private long countDocumentsOutside(List<Map.Entry<TypedValue, Bucket>> selected, int minimumCount) { return buckets.values().stream().filter(bucket -> bucket.documentCount >= minimumCount)
+        private long countDocumentsOutside(List<Map.Entry<TypedValue, Bucket>> selected, int minimumCount) {
+            return buckets.values().stream()
+                            .filter(bucket -> bucket.documentCount >= minimumCount)
                             .mapToLong(bucket -> bucket.documentCount)
                             .sum()
                     - selected.stream()

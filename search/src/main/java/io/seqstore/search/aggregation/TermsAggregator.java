@@ -1,7 +1,5 @@
 package io.seqstore.search.aggregation;
 
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.index.TermsEnum;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -15,6 +13,8 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Collects a terms aggregation. A segment's ordinals are translated to shard-wide keys on first use, so no structure
@@ -54,20 +54,44 @@ final class TermsAggregator extends BucketAggregator {
     }
 
     /** Without sub-aggregations, counts by ordinal and translates each ordinal once. */
-@Override public void collectSegment(SegmentMatches matches) throws IOException {
-if (!isCountOnly() || !source.getType().isBinary() || matches.getKnownCount() < column.getOrdinalCount() / 8) { matches.forEachBatch(this::collectBatch); return; }
-TermsEnum terms = matches.isWholeSegment() && (column.isDense() || aggregation.options.missing() == null) ? column.getTermCounts() : null;
-if (terms != null) {
-for (BytesRef term = terms.next(); term != null; term = terms.next()) { countTerm(term, terms.docFreq()); }
-return; }
-int[] counts = keysByOrdinal; // All zero, and not needed for translation on this path.
-matches.forEachBatch(batch -> { int valueCount = column.readValues(batch); long[] ordinals = column.values;
-for (int index = 0; index < valueCount; index++) { counts[(int) ordinals[index]]++; } });
-for (int ordinal = 0; ordinal < column.getOrdinalCount(); ordinal++) { if (counts[ordinal] > 0) { countTerm(column.lookUpOrdinal(ordinal), counts[ordinal]); } } }
+    @Override
+    public void collectSegment(SegmentMatches matches) throws IOException {
+        if (!isCountOnly() || !source.getType().isBinary() || matches.getKnownCount() < column.getOrdinalCount() / 8) {
+            matches.forEachBatch(this::collectBatch);
+            return;
+        }
+        TermsEnum terms = matches.isWholeSegment() && (column.isDense() || aggregation.options.missing() == null)
+                ? column.getTermCounts()
+                : null;
+        if (terms != null) {
+            for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+                countTerm(term, terms.docFreq());
+            }
+            return;
+        }
+        int[] counts = keysByOrdinal; // All zero, and not needed for translation on this path.
+        matches.forEachBatch(batch -> {
+            int valueCount = column.readValues(batch);
+            long[] ordinals = column.values;
+            for (int index = 0; index < valueCount; index++) {
+                counts[(int) ordinals[index]]++;
+            }
+        });
+        for (int ordinal = 0; ordinal < column.getOrdinalCount(); ordinal++) {
+            if (counts[ordinal] > 0) {
+                countTerm(column.lookUpOrdinal(ordinal), counts[ordinal]);
+            }
+        }
+    }
 
-private void countTerm(BytesRef term, int documentCount) { int key = applyKeyFilters(dictionary.addBytes(term)); if (!excludedKeys.get(key)) { addCount(key, documentCount); } }
+    private void countTerm(BytesRef term, int documentCount) {
+        int key = applyKeyFilters(dictionary.addBytes(term));
+        if (!excludedKeys.get(key)) {
+            addCount(key, documentCount);
+        }
+    }
 
-@Override
+    @Override
     void assignKeys(DocumentBatch batch) throws IOException {
         int valueCount = column.readValues(batch);
         for (int index = 0; index < valueCount; index++) {
@@ -133,7 +157,9 @@ private void countTerm(BytesRef term, int documentCount) { int key = applyKeyFil
                 new PriorityQueue<>((left, right) -> order.compare(right.entry, left.entry));
         long droppedCount = 0;
         long minimumCount = 0;
-        for (int key : aggregation.minDocumentCount == 0 ? getAllKeys() : getKeys(parentBucket)) {
+        for (int key : aggregation.minDocumentCount == 0 && !context.isBuildingGapBucket
+                ? getAllKeys()
+                : getKeys(parentBucket)) {
             long documentCount = getDocumentCount(parentBucket, key);
             if (documentCount < minimumCount) {
                 droppedCount += documentCount;

@@ -61,7 +61,8 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
 
         private final boolean isArrayElement;
 
-PathFilter(String pathPrefix, boolean isIncluded, boolean isArrayElement) { this.isArrayElement = isArrayElement;
+        PathFilter(String pathPrefix, boolean isIncluded, boolean isArrayElement) {
+            this.isArrayElement = isArrayElement;
             this.pathPrefix = pathPrefix;
             this.isIncluded = isIncluded;
         }
@@ -79,9 +80,13 @@ PathFilter(String pathPrefix, boolean isIncluded, boolean isArrayElement) { this
                 includesChild = includesChild || Wildcards.matchesAny(includes, path);
                 prefix = path + ".";
             }
-            return includesChild && excludes.isEmpty() ? INCLUDE_ALL : new PathFilter(prefix, includesChild, false); }
+            return includesChild && excludes.isEmpty() ? INCLUDE_ALL : new PathFilter(prefix, includesChild, false);
+        }
 
-@Override public TokenFilter includeElement(int index) { return new PathFilter(pathPrefix, isIncluded, true); }
+        @Override
+        public TokenFilter includeElement(int index) {
+            return new PathFilter(pathPrefix, isIncluded, true);
+        }
 
         @Override
         public boolean includeEmptyArray(boolean contentsFiltered) {

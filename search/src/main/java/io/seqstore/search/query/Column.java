@@ -1,6 +1,5 @@
 package io.seqstore.search.query;
 
-import org.apache.lucene.index.TermsEnum;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.search.mapping.FieldKind;
@@ -14,6 +13,7 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
@@ -49,14 +49,17 @@ public final class Column {
 
     private void openIterators(LeafReader leaf) throws IOException {
         lastDocument = -1;
-        
+
         for (int variant = 0; variant < numbers.length; variant++) {
             numbers[variant] = source.variants.get(variant).getNumericValues(leaf);
         }
         DocValuesSkipper skipper = getSkipper();
         denseValues =
                 skipper != null && skipper.docCount() == leaf.maxDoc() ? DocValues.unwrapSingleton(numbers[0]) : null;
-if (source.getType().isBinary() && !source.variants.isEmpty()) { terms = source.variants.getFirst().getTermValues(leaf); denseValues = source.variants.getFirst().getDenseOrdinals(leaf); }
+        if (source.getType().isBinary() && !source.variants.isEmpty()) {
+            terms = source.variants.getFirst().getTermValues(leaf);
+            denseValues = source.variants.getFirst().getDenseOrdinals(leaf);
+        }
     }
 
     /** Returns the value ranges of the open segment and of its blocks, if they are known. */
@@ -67,9 +70,11 @@ if (source.getType().isBinary() && !source.variants.isEmpty()) { terms = source.
     }
 
     /** Returns the open segment's terms in ordinal order with their document frequencies, if the field has terms. */
-public @Nullable TermsEnum getTermCounts() throws IOException { return terms.getValueCount() == 0 ? null : source.variants.getFirst().getTermCounts(requireNonNull(reader)); }
+    public @Nullable TermsEnum getTermCounts() throws IOException {
+        return terms.getValueCount() == 0 ? null : source.variants.getFirst().getTermCounts(requireNonNull(reader));
+    }
 
-/** Returns whether every document of the open segment has exactly one value. */
+    /** Returns whether every document of the open segment has exactly one value. */
     public boolean isDense() {
         return denseValues != null;
     }

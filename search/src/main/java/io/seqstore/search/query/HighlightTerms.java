@@ -12,9 +12,9 @@ import org.apache.lucene.util.BytesRef;
 /** The terms and phrases that a query looks for, by field. */
 public final class HighlightTerms {
     /** Bounds the positions that are examined around each term. */
-private static final int MAX_SLOP = 100;
+    private static final int MAX_SLOP = 100;
 
-private record Clause(String field, List<Predicate<BytesRef>> terms, int[] positions, int slop) {}
+    private record Clause(String field, List<Predicate<BytesRef>> terms, int[] positions, int slop) {}
 
     private final List<Clause> clauses = new ArrayList<>();
 
@@ -26,7 +26,8 @@ private record Clause(String field, List<Predicate<BytesRef>> terms, int[] posit
         clauses.add(new Clause(
                 field.getName(),
                 terms.stream().<Predicate<BytesRef>>map(term -> term::equals).toList(),
-                positions, Math.min(slop, MAX_SLOP)));
+                positions,
+                Math.min(slop, MAX_SLOP)));
     }
 
     public HighlightTerms selectField(String field) {
@@ -46,23 +47,39 @@ private record Clause(String field, List<Predicate<BytesRef>> terms, int[] posit
         BitSet matchedPositions = new BitSet();
         for (Clause clause : clauses) {
             for (Token first : tokens) {
-                if (clause.terms.getFirst().test(first.term())) { markPhrase(clause, first.position(), tokensByPosition, matchedPositions); } } } return tokens.stream()
+                if (clause.terms.getFirst().test(first.term())) {
+                    markPhrase(clause, first.position(), tokensByPosition, matchedPositions);
+                }
+            }
+        }
+        return tokens.stream()
                 .filter(token -> matchedPositions.get(token.position()))
                 .toList();
     }
 
-/** Looks for each further term at increasing distances from where the exact phrase would have it. */
-private static void markPhrase(Clause clause, int firstPosition, Map<Integer, Token> tokensByPosition, BitSet matchedPositions) {
-int shift = firstPosition - clause.positions[0];
-int[] displacements = new int[clause.positions.length];
-int lowest = 0; int highest = 0;
-for (int index = 1; index < displacements.length; index++) {
-int displacement = 0;
-Token token = tokensByPosition.get(shift + clause.positions[index]);
-while (token == null || !clause.terms.get(index).test(token.term())) {
-displacement = displacement > 0 ? -displacement : 1 - displacement;
-if (displacement > clause.slop) { return; }
-token = tokensByPosition.get(shift + clause.positions[index] + displacement); }
-displacements[index] = displacement; lowest = Math.min(lowest, displacement); highest = Math.max(highest, displacement); }
-for (int index = 0; highest - lowest <= clause.slop && index < displacements.length; index++) { matchedPositions.set(shift + clause.positions[index] + displacements[index]); } }
+    /** Looks for each further term at increasing distances from where the exact phrase would have it. */
+    private static void markPhrase(
+            Clause clause, int firstPosition, Map<Integer, Token> tokensByPosition, BitSet matchedPositions) {
+        int shift = firstPosition - clause.positions[0];
+        int[] displacements = new int[clause.positions.length];
+        int lowest = 0;
+        int highest = 0;
+        for (int index = 1; index < displacements.length; index++) {
+            int displacement = 0;
+            Token token = tokensByPosition.get(shift + clause.positions[index]);
+            while (token == null || !clause.terms.get(index).test(token.term())) {
+                displacement = displacement > 0 ? -displacement : 1 - displacement;
+                if (displacement > clause.slop) {
+                    return;
+                }
+                token = tokensByPosition.get(shift + clause.positions[index] + displacement);
+            }
+            displacements[index] = displacement;
+            lowest = Math.min(lowest, displacement);
+            highest = Math.max(highest, displacement);
+        }
+        for (int index = 0; highest - lowest <= clause.slop && index < displacements.length; index++) {
+            matchedPositions.set(shift + clause.positions[index] + displacements[index]);
+        }
+    }
 }

@@ -80,9 +80,11 @@ public final class SegmentMatches {
     }
 
     /** Returns the number of matches from {@code start} to {@code end}, exclusive. Call {@link #materialize} first. */
-public int countRange(int start, int end) { return matchBits != null ? matchBits.cardinality(start, end) : count == 0 ? 0 : end - start; }
+    public int countRange(int start, int end) {
+        return matchBits != null ? matchBits.cardinality(start, end) : count == 0 ? 0 : end - start;
+    }
 
-public void forEachBatch(BatchConsumer consumer) throws IOException {
+    public void forEachBatch(BatchConsumer consumer) throws IOException {
         count = forEachBatch(0, maxDocument, consumer);
     }
 

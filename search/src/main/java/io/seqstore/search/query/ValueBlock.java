@@ -1,17 +1,20 @@
 package io.seqstore.search.query;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.search.DocIdSetIterator;
-import java.util.ArrayList;
-import org.apache.lucene.index.DocValuesSkipper;
-import java.util.List;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.DocValuesSkipper;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.jspecify.annotations.Nullable;
+
 /** The documents of a segment from {@code start} to {@code end}, exclusive, and the bounds of their values in one column. */
 public record ValueBlock(int start, int end, long minimum, long maximum, boolean hasMissingValues) {
     /** @param skipper null if the bounds are unknown */
     public static ValueBlock ofSegment(@Nullable DocValuesSkipper skipper, int maxDocument) {
-        return skipper == null ? new ValueBlock(0, maxDocument, Long.MIN_VALUE, Long.MAX_VALUE, true)
-                : new ValueBlock(0, maxDocument, skipper.minValue(), skipper.maxValue(), skipper.docCount() < maxDocument);
+        return skipper == null
+                ? new ValueBlock(0, maxDocument, Long.MIN_VALUE, Long.MAX_VALUE, true)
+                : new ValueBlock(
+                        0, maxDocument, skipper.minValue(), skipper.maxValue(), skipper.docCount() < maxDocument);
     }
 
     /** Returns blocks that cover all documents; the skipper's own omit those without a value. */
@@ -26,7 +29,8 @@ public record ValueBlock(int start, int end, long minimum, long maximum, boolean
                 blocks.add(new ValueBlock(start, maxDocument, Long.MAX_VALUE, Long.MIN_VALUE, true));
             } else {
                 int end = Math.min(maxDocument, skipper.maxDocID(0) + 1);
-                blocks.add(new ValueBlock(start, end, skipper.minValue(0), skipper.maxValue(0), skipper.docCount(0) < end - start));
+                blocks.add(new ValueBlock(
+                        start, end, skipper.minValue(0), skipper.maxValue(0), skipper.docCount(0) < end - start));
             }
         }
         return blocks;

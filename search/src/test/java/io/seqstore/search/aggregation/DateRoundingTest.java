@@ -18,13 +18,18 @@ class DateRoundingTest {
 
     @ParameterizedTest
     @CsvSource({"UTC", "Europe/Berlin", "America/Sao_Paulo", "America/Havana", "Australia/Lord_Howe", "Pacific/Apia"})
-    void startsDaysAndYearsWhereTheJdkDoes(String zoneName) { ZoneId zone = ZoneId.of(zoneName); DateRounding years = createRounding("calendar_interval", "year", zoneName);
+    void startsDaysAndYearsWhereTheJdkDoes(String zoneName) {
+        ZoneId zone = ZoneId.of(zoneName);
+        DateRounding years = createRounding("calendar_interval", "year", zoneName);
         DateRounding rounding = createRounding("calendar_interval", "day", zoneName);
         for (Instant time = Instant.parse("2011-01-01T00:00:00Z");
                 time.isBefore(Instant.parse("2014-01-01T00:00:00Z"));
                 time = time.plusSeconds(1800)) {
             LocalDate date = LocalDate.ofInstant(time, zone);
-            assertThat(years.getBucketStart(time.toEpochMilli())).isEqualTo(date.withDayOfYear(1).atStartOfDay(zone).toInstant().toEpochMilli()); long start = rounding.getBucketStart(time.toEpochMilli());
+            assertThat(years.getBucketStart(time.toEpochMilli()))
+                    .isEqualTo(
+                            date.withDayOfYear(1).atStartOfDay(zone).toInstant().toEpochMilli());
+            long start = rounding.getBucketStart(time.toEpochMilli());
             assertThat(start).isEqualTo(date.atStartOfDay(zone).toInstant().toEpochMilli());
             assertThat(rounding.getNextBucketStart(start))
                     .isEqualTo(date.plusDays(1).atStartOfDay(zone).toInstant().toEpochMilli());

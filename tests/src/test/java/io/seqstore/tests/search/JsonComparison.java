@@ -1,10 +1,11 @@
 package io.seqstore.tests.search;
 
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.Map;
+
 /** Compares responses. Key order is ignored, and floating-point numbers may differ by rounding. */
 final class JsonComparison {
     private JsonComparison() {}
@@ -12,15 +13,25 @@ final class JsonComparison {
     /** Describes the first difference, or returns null. */
     static String findDifference(String path, JsonNode expected, JsonNode actual) {
         if (expected.isObject() && actual.isObject()) {
-            return Stream.concat(expected.propertyStream(), actual.propertyStream()).map(Map.Entry::getKey).distinct()
-                    .map(key -> findDifference(path + "/" + key, expected.path(key), actual.path(key))).filter(Objects::nonNull).findFirst().orElse(null);
+            return Stream.concat(expected.propertyStream(), actual.propertyStream())
+                    .map(Map.Entry::getKey)
+                    .distinct()
+                    .map(key -> findDifference(path + "/" + key, expected.path(key), actual.path(key)))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
         }
         if (expected.isArray() && actual.isArray()) {
             return IntStream.range(0, Math.max(expected.size(), actual.size()))
-                    .mapToObj(index -> findDifference(path + "/" + index, expected.path(index), actual.path(index))).filter(Objects::nonNull).findFirst().orElse(null);
+                    .mapToObj(index -> findDifference(path + "/" + index, expected.path(index), actual.path(index)))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
         }
         double tolerance = path.endsWith("_score") ? 1e-4 : 1e-9;
-        boolean isEqual = expected.isDouble() && actual.isDouble() ? Math.abs(expected.asDouble() - actual.asDouble()) <= tolerance : expected.equals(actual);
+        boolean isEqual = expected.isDouble() && actual.isDouble()
+                ? Math.abs(expected.asDouble() - actual.asDouble()) <= tolerance
+                : expected.equals(actual);
         return isEqual ? null : "%s: expected %.200s but was %.200s".formatted(path, expected, actual);
     }
 }

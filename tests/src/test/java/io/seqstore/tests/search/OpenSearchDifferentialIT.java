@@ -1,26 +1,26 @@
 package io.seqstore.tests.search;
 
-import java.time.Duration;
-import java.io.UncheckedIOException;
-import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.http.JsonResponse;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Tag;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.seqstore.tests.http.JsonClient;
-import org.junit.jupiter.api.BeforeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import java.util.Objects;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * Sends the same documents and random requests to OpenSearch, with one shard, and to a seqstore cluster, with three, and
  * compares the responses. {@code -Ddifferential.seed} and {@code -Ddifferential.requests} select other requests.
@@ -31,8 +31,9 @@ class OpenSearchDifferentialIT {
     private static final int REQUEST_COUNT = Integer.getInteger("differential.requests", 600);
     private static final int ID_COUNT = 2000;
     /** Of several ways to match a sloppy phrase, the two systems can highlight different ones. */
-private static final String SLOP_OPTION = ",\"slop\":\\d+";
-private static final String PARAMETERS = "?typed_keys=true&request_cache=false";
+    private static final String SLOP_OPTION = ",\"slop\":\\d+";
+
+    private static final String PARAMETERS = "?typed_keys=true&request_cache=false";
 
     private static OpenSearchServer openSearch;
     private static TestCluster cluster;
@@ -52,32 +53,48 @@ private static final String PARAMETERS = "?typed_keys=true&request_cache=false";
 
     @AfterAll
     static void stopServers() throws IOException {
-        try (var _ = openSearch; var _ = cluster) {
+        try (var _ = openSearch;
+                var _ = cluster) {
             // Closes whichever has started.
         }
     }
 
     private static void createIndex(String index, int shardCount, String mapping) {
-        openSearch.getClient().put("/" + index, "{\"mappings\":" + mapping + "}").requireSuccess();
-        cluster.getClient().put("/" + index, "{\"settings\":{\"number_of_shards\":" + shardCount + "},\"mappings\":" + mapping + "}").requireSuccess();
+        openSearch
+                .getClient()
+                .put("/" + index, "{\"mappings\":" + mapping + "}")
+                .requireSuccess();
+        cluster.getClient()
+                .put(
+                        "/" + index,
+                        "{\"settings\":{\"number_of_shards\":" + shardCount + "},\"mappings\":" + mapping + "}")
+                .requireSuccess();
     }
 
     private static void sendBulk(String index, String bulk) {
         for (JsonClient client : List.of(openSearch.getClient(), cluster.getClient())) {
-            assertThat(client.post("/" + index + "/_bulk?refresh=true", bulk).requireSuccess().path("errors").asBoolean(true)).isFalse();
+            assertThat(client.post("/" + index + "/_bulk?refresh=true", bulk)
+                            .requireSuccess()
+                            .path("errors")
+                            .asBoolean(true))
+                    .isFalse();
         }
     }
 
     @Test
     void matchesSameDocuments() {
-        compareRandomRequests(queries -> "{\"query\":" + queries.createQuery(2) + ",\"size\":20,\"sort\":\"uid\",\"_source\":false"
-                + queries.values().nextOption("aggs", "{\"checksum\":{\"sum\":{\"field\":\"uid\"}}}") + "}");
+        compareRandomRequests(
+                queries -> "{\"query\":" + queries.createQuery(2) + ",\"size\":20,\"sort\":\"uid\",\"_source\":false"
+                        + queries.values().nextOption("aggs", "{\"checksum\":{\"sum\":{\"field\":\"uid\"}}}") + "}");
     }
 
     @Test
     void computesSameAggregations() {
-        compareRandomRequests(queries -> "{\"size\":0" + queries.values().nextOption("query", queries.createQuery(1)) + ",\"aggs\":"
-                + new RandomAggregations(queries.values(), queries).createAggregations(queries.values().nextInt(3), true) + "}");
+        compareRandomRequests(
+                queries -> "{\"size\":0" + queries.values().nextOption("query", queries.createQuery(1)) + ",\"aggs\":"
+                        + new RandomAggregations(queries.values(), queries)
+                                .createAggregations(queries.values().nextInt(3), true)
+                        + "}");
     }
 
     @Test
@@ -85,23 +102,45 @@ private static final String PARAMETERS = "?typed_keys=true&request_cache=false";
         compareRandomRequests(queries -> {
             RandomValues values = queries.values();
             RandomQueries.Field field = values.isOneIn(3) ? queries.selectDateField() : queries.selectValueField();
-// OpenSearch does not answer if documents without a date_nanos value sort lowest, and takes booleans only as numbers.
-boolean isNanos = field.name().equals("precise");
-String direction = isNanos ? "\"asc\"" : values.selectOne("\"asc\"", "\"desc\"") + values.nextOption("missing", "\"_first\"", "\"_last\"");
-String afterValue = field.name().equals("ok") ? values.selectOne("0", "1") : field.generator().get();
-            return "{\"sort\":[{\"" + field.name() + "\":{\"order\":" + direction + values.nextOption("mode", "\"min\"", "\"max\"") + "}},{\"uid\":\"desc\"}]"
-                    + (values.isOneIn(2) ? values.nextOption("from", "3", "200") : values.nextOption("search_after", "[" + afterValue + ",1000]"))
+            // OpenSearch does not answer if documents without a date_nanos value sort lowest, and takes booleans only
+            // as numbers.
+            boolean isNanos = field.name().equals("precise");
+            String direction = isNanos
+                    ? "\"asc\""
+                    : values.selectOne("\"asc\"", "\"desc\"") + values.nextOption("missing", "\"_first\"", "\"_last\"");
+            String afterValue = field.name().equals("ok")
+                    ? values.selectOne("0", "1")
+                    : field.generator().get();
+            return "{\"sort\":[{\"" + field.name() + "\":{\"order\":" + direction
+                    + values.nextOption("mode", "\"min\"", "\"max\"") + "}},{\"uid\":\"desc\"}]"
+                    + (values.isOneIn(2)
+                            ? values.nextOption("from", "3", "200")
+                            : values.nextOption("search_after", "[" + afterValue + ",1000]"))
                     + values.nextOption("size", "1", "50") + values.nextOption("track_total_hits", "true", "false", "5")
-                    + values.nextOption("query", queries.createQuery(1)) 
-                    + values.nextOption("_source", "false", "\"client.ip\"", "[\"t*\",\"client\"]", "{\"excludes\":[\"*.port\",\"message\"]}")
-                    + values.nextOption("docvalue_fields", "[\"" + queries.selectValueField().name() + "\"]", "[{\"field\":\"precise\",\"format\":\"epoch_millis\"}]")
-                    + values.nextOption("fields", "[\"message\",\"title*\",\"uid\"]", "[{\"field\":\"time\",\"format\":\"strict_date_optional_time_nanos\"}]") + "}";
+                    + values.nextOption("query", queries.createQuery(1))
+                    + values.nextOption(
+                            "_source",
+                            "false",
+                            "\"client.ip\"",
+                            "[\"t*\",\"client\"]",
+                            "{\"excludes\":[\"*.port\",\"message\"]}")
+                    + values.nextOption(
+                            "docvalue_fields",
+                            "[\"" + queries.selectValueField().name() + "\"]",
+                            "[{\"field\":\"precise\",\"format\":\"epoch_millis\"}]")
+                    + values.nextOption(
+                            "fields",
+                            "[\"message\",\"title*\",\"uid\"]",
+                            "[{\"field\":\"time\",\"format\":\"strict_date_optional_time_nanos\"}]")
+                    + "}";
         });
     }
 
     @Test
     void highlightsSameTerms() {
-        compareRandomRequests(queries -> "{\"sort\":\"uid\",\"query\":" + queries.createTextQuery().replaceAll(SLOP_OPTION, "") + ",\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"*\":{}}}}");
+        compareRandomRequests(queries ->
+                "{\"sort\":\"uid\",\"query\":" + queries.createTextQuery().replaceAll(SLOP_OPTION, "")
+                        + ",\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"*\":{}}}}");
     }
 
     /** Scores depend on a shard's term statistics, so they are comparable only on one shard without deletes. */
@@ -110,27 +149,44 @@ String afterValue = field.name().equals("ok") ? values.selectOne("0", "1") : fie
         RandomQueries queries = new RandomQueries(new RandomValues(SEED), false);
         RandomDocuments documents = new RandomDocuments(queries.values());
         createIndex("scored", 1, RandomDocuments.EXPLICIT_MAPPING);
-        sendBulk("scored", IntStream.range(0, ID_COUNT).mapToObj(id -> "{\"index\":{\"_id\":\"" + id + "\"}}\n" + documents.createDocument(id) + "\n").collect(Collectors.joining()));
+        sendBulk(
+                "scored",
+                IntStream.range(0, ID_COUNT)
+                        .mapToObj(id -> "{\"index\":{\"_id\":\"" + id + "\"}}\n" + documents.createDocument(id) + "\n")
+                        .collect(Collectors.joining()));
         assertNoDifferences(Stream.generate(() -> "{\"sort\":[\"_score\",\"uid\"],\"query\":{\"%s\":{\"message\":%s}}}"
-                .formatted(queries.values().selectOne("match", "match_phrase"), RandomValues.quoteText(queries.values().nextText(2))))
-                .limit(REQUEST_COUNT / 4).map(body -> compareResponses("scored", body)));
+                        .formatted(
+                                queries.values().selectOne("match", "match_phrase"),
+                                RandomValues.quoteText(queries.values().nextText(2))))
+                .limit(REQUEST_COUNT / 4)
+                .map(body -> compareResponses("scored", body)));
     }
 
     private static void compareRandomRequests(Function<RandomQueries, String> generator) {
         assertNoDifferences(Stream.of("explicit", "dynamic").flatMap(index -> {
-            RandomQueries queries = new RandomQueries(new RandomValues(SEED + index.hashCode()), index.equals("dynamic"));
-            return Stream.generate(() -> generator.apply(queries)).limit(REQUEST_COUNT).gather(Gatherers.mapConcurrent(4, body -> compareResponses(index, body)));
+            RandomQueries queries =
+                    new RandomQueries(new RandomValues(SEED + index.hashCode()), index.equals("dynamic"));
+            return Stream.generate(() -> generator.apply(queries))
+                    .limit(REQUEST_COUNT)
+                    .gather(Gatherers.mapConcurrent(4, body -> compareResponses(index, body)));
         }));
     }
 
     private static void assertNoDifferences(Stream<String> outcomes) {
-        List<String> differences = outcomes.filter(Objects::nonNull).sorted(Comparator.comparingInt(String::length)).toList();
-        assertThat(differences.size()).as("differences with seed=%d, shortest first:\n%s\n", SEED, differences.stream().limit(25).collect(Collectors.joining("\n"))).isZero();
+        List<String> differences = outcomes.filter(Objects::nonNull)
+                .sorted(Comparator.comparingInt(String::length))
+                .toList();
+        assertThat(differences.size())
+                .as(
+                        "differences with seed=%d, shortest first:\n%s\n",
+                        SEED, differences.stream().limit(25).collect(Collectors.joining("\n")))
+                .isZero();
     }
 
     private static String compareResponses(String index, String body) {
         String path = "/" + index + "/_search" + PARAMETERS;
-        JsonResponse expected = openSearch.getClient().post(path, body); JsonResponse actual = cluster.getClient().post(path, body);
+        JsonResponse expected = openSearch.getClient().post(path, body);
+        JsonResponse actual = cluster.getClient().post(path, body);
         String difference = expected.isSuccessful() && actual.isSuccessful()
                 ? JsonComparison.findDifference("", selectResults(expected), selectResults(actual))
                 : "expected %.200s but was %.200s".formatted(expected.text(), actual.text());
@@ -139,8 +195,10 @@ String afterValue = field.name().equals("ok") ? values.selectOne("0", "1") : fie
 
     private static JsonNode selectResults(JsonResponse response) {
         ObjectNode json = (ObjectNode) response.getJson();
-// OpenSearch adds an empty "meta" to a filter that it has rewritten.
-while (json.findParent("meta") != null) { json.findParent("meta").remove("meta"); }
-return json.retain("timed_out", "hits", "aggregations");
+        // OpenSearch adds an empty "meta" to a filter that it has rewritten.
+        while (json.findParent("meta") != null) {
+            json.findParent("meta").remove("meta");
+        }
+        return json.retain("timed_out", "hits", "aggregations");
     }
 }

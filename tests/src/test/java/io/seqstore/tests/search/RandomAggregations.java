@@ -1,79 +1,144 @@
 package io.seqstore.tests.search;
 
 import java.util.function.Supplier;
+
 /** Seeded aggregations, as JSON text. They stay within the sizes at which both systems are exact. */
 record RandomAggregations(RandomValues values, RandomQueries queries) {
     String createAggregations(int depth, boolean isTopLevel) {
-        return "{\"first\":" + createAggregation(depth, isTopLevel) + values.nextOption("second", createAggregation(0, false)) + "}";
+        return "{\"first\":" + createAggregation(depth, isTopLevel)
+                + values.nextOption("second", createAggregation(0, false)) + "}";
     }
 
     private String createAggregation(int depth, boolean isTopLevel) {
+        // OpenSearch miscounts a bucket whose only sub-aggregation is on an unmapped field, so these are not nested.
+        if (isTopLevel && values.isOneIn(30)) {
+            return "{\"%s\":{\"field\":\"absent\"}}"
+                    .formatted(values.selectOne("terms", "stats", "min", "sum", "cardinality", "percentiles"));
+        }
         if (values.isOneIn(depth > 0 ? 5 : 2)) {
             return createMetric();
         }
         if (values.isOneIn(10)) {
             return "{\"terms\":{\"field\":\"%s\",\"shard_size\":100,\"order\":{\"%s\":\"%s\"}},\"aggs\":{\"a\":{\"max\":{\"field\":\"ratio\"}},\"b\":{\"stats\":{\"field\":\"count\"}}}}"
-                    .formatted(queries.selectValueField().name(), values.selectOne("a", "b.sum", "b.avg", "b.min"), values.selectOne("asc", "desc"));
+                    .formatted(
+                            queries.selectValueField().name(),
+                            values.selectOne("a", "b.sum", "b.avg", "b.min"),
+                            values.selectOne("asc", "desc"));
         }
         String definition = switch (values.nextInt(9)) {
             case 0, 1, 2 -> createTerms();
             case 3, 4 -> createDateHistogram(isTopLevel && depth == 0);
             case 5 -> createHistogram();
             case 6 -> createRange();
-            case 7 -> values.isOneIn(3) ? "\"missing\":{\"field\":\"" + queries.selectValueField().name() + "\"}" : "\"filter\":" + queries.createQuery(0);
-            default -> "\"filters\":{\"filters\":%s%s}".formatted(values.isOneIn(3) ? values.nextArray(3, () -> queries.createQuery(0))
-                    : "{\"z\":%s,\"a\":%s}".formatted(queries.createQuery(0), queries.createQuery(1)), values.nextOption("other_bucket", "true"));
+            case 7 ->
+                values.isOneIn(3)
+                        ? "\"missing\":{\"field\":\""
+                                + queries.selectValueField().name() + "\"}"
+                        : "\"filter\":" + queries.createQuery(0);
+            default ->
+                "\"filters\":{\"filters\":%s%s}"
+                        .formatted(
+                                values.isOneIn(3)
+                                        ? values.nextArray(3, () -> queries.createQuery(0))
+                                        : "{\"z\":%s,\"a\":%s}"
+                                                .formatted(queries.createQuery(0), queries.createQuery(1)),
+                                values.nextOption("other_bucket", "true"));
         };
         return "{" + definition + (depth > 0 ? ",\"aggs\":" + createAggregations(depth - 1, false) : "") + "}";
     }
 
     private String describeField(RandomQueries.Field field) {
-        return values.isOneIn(30) ? "\"field\":\"absent\"" : "\"field\":\"" + field.name() + "\"" + values.nextOption("missing", field.generator().get());
+        return "\"field\":\"" + field.name() + "\""
+                + values.nextOption("missing", field.generator().get());
     }
 
     private String createMetric() {
         return switch (values.nextInt(4)) {
-            case 0 -> "{\"%s\":{%s}}".formatted(values.selectOne("value_count", "cardinality"), describeField(queries.selectValueField()));
-            case 1 -> "{\"%s\":{\"field\":\"time\"%s}}".formatted(values.selectOne("min", "max"), values.nextOption("format", "\"yyyy-MM-dd\""));
-            default -> "{\"%s\":{%s}}".formatted(values.selectOne("min", "max", "sum", "avg", "stats"), describeField(queries.selectNumberField()));
+            case 0 ->
+                "{\"%s\":{%s}}"
+                        .formatted(
+                                values.selectOne("value_count", "cardinality"),
+                                describeField(queries.selectValueField()));
+            case 1 ->
+                "{\"%s\":{\"field\":\"time\"%s}}"
+                        .formatted(values.selectOne("min", "max"), values.nextOption("format", "\"yyyy-MM-dd\""));
+            default ->
+                "{\"%s\":{%s}}"
+                        .formatted(
+                                values.selectOne("min", "max", "sum", "avg", "stats"),
+                                describeField(queries.selectNumberField()));
         };
     }
 
     private String createTerms() {
         boolean filtersKeys = values.isOneIn(5);
-        return "\"terms\":{\"shard_size\":100," + describeField(filtersKeys ? queries.selectKeywordField() : queries.selectValueField())
+        return "\"terms\":{\"shard_size\":100,"
+                + describeField(filtersKeys ? queries.selectKeywordField() : queries.selectValueField())
                 + values.nextOption("size", "1", "3", "50")
-                + values.nextOption("order", "{\"_key\":\"asc\"}", "{\"_key\":\"desc\"}", "{\"_count\":\"asc\"}", "[{\"_count\":\"desc\"},{\"_key\":\"desc\"}]")
+                + values.nextOption(
+                        "order",
+                        "{\"_key\":\"asc\"}",
+                        "{\"_key\":\"desc\"}",
+                        "{\"_count\":\"asc\"}",
+                        "[{\"_count\":\"desc\"},{\"_key\":\"desc\"}]")
                 + values.nextOption("min_doc_count", "0", "1", "3")
-                + (filtersKeys ? values.nextOption(values.selectOne("include", "exclude"), "\"web.*\"", "[\"INFO\",\"日本\"]") : "") + "}";
+                + (filtersKeys
+                        ? values.nextOption(values.selectOne("include", "exclude"), "\"web.*\"", "[\"INFO\",\"日本\"]")
+                        : "")
+                + "}";
     }
 
     private String createDateHistogram(boolean allowsManyBuckets) {
         String interval = allowsManyBuckets
-                ? values.selectOne("\"calendar_interval\":\"hour\"", "\"calendar_interval\":\"1d\"", "\"fixed_interval\":\"90m\"", "\"fixed_interval\":\"43200000ms\"", "\"fixed_interval\":\"1d\"")
-                : values.selectOne("\"calendar_interval\":\"week\"", "\"calendar_interval\":\"1M\"", "\"calendar_interval\":\"quarter\"", "\"calendar_interval\":\"year\"", "\"fixed_interval\":\"30d\"");
-        return "\"date_histogram\":{\"field\":\"" + queries.selectDateField().name() + "\"," + interval + values.nextTimeZone()
-                + values.nextOption("offset", "\"+6h\"", "\"-20m\"") + values.nextOption("format", "\"epoch_millis\"", "\"yyyy-MM-dd HH:mm XXX\"")
+                ? values.selectOne(
+                        "\"calendar_interval\":\"hour\"",
+                        "\"calendar_interval\":\"1d\"",
+                        "\"fixed_interval\":\"90m\"",
+                        "\"fixed_interval\":\"43200000ms\"",
+                        "\"fixed_interval\":\"1d\"")
+                : values.selectOne(
+                        "\"calendar_interval\":\"week\"",
+                        "\"calendar_interval\":\"1M\"",
+                        "\"calendar_interval\":\"quarter\"",
+                        "\"calendar_interval\":\"year\"",
+                        "\"fixed_interval\":\"30d\"");
+        return "\"date_histogram\":{\"field\":\"" + queries.selectDateField().name() + "\"," + interval
+                + values.nextTimeZone()
+                + values.nextOption("offset", "\"+6h\"", "\"-20m\"")
+                + values.nextOption("format", "\"epoch_millis\"", "\"yyyy-MM-dd HH:mm XXX\"")
                 + createHistogramOptions("{\"min\":1698000000000,\"max\":1714000000000}") + "}";
     }
 
     private String createHistogram() {
         RandomQueries.Field field = queries.selectNumberField();
-        return "\"histogram\":{" + describeField(field) + ",\"interval\":" + (field.name().startsWith("c") ? values.selectOne("14", "50") : values.selectOne("0.5", "2"))
+        return "\"histogram\":{" + describeField(field) + ",\"interval\":"
+                + (field.name().startsWith("c") ? values.selectOne("14", "50") : values.selectOne("0.5", "2"))
                 + values.nextOption("offset", "0.25", "1") + createHistogramOptions("{\"min\":-3,\"max\":5}") + "}";
     }
 
     private String createHistogramOptions(String bounds) {
-        return values.nextOption("min_doc_count", "0", "1", "5") + values.nextOption("extended_bounds", bounds)
-                + values.nextOption("keyed", "true", "false") + values.nextOption("order", "{\"_key\":\"desc\"}", "{\"_count\":\"desc\"}");
+        return values.nextOption("min_doc_count", "0", "1", "5")
+                + values.nextOption("extended_bounds", bounds)
+                + values.nextOption("keyed", "true", "false")
+                + values.nextOption("order", "{\"_key\":\"desc\"}", "{\"_count\":\"desc\"}");
     }
 
     private String createRange() {
         boolean isDate = values.isOneIn(3);
         RandomQueries.Field field = isDate ? queries.selectDateField() : queries.selectNumberField();
         // These bounds are exact as floats. seqstore rounds others to a float field's precision; OpenSearch does not.
-Supplier<String> bounds = isDate || field.name().startsWith("c") ? field.generator() : () -> Double.toString(values.nextInt(12) / 4.0 - 1);
-        return "\"%s\":{\"field\":\"%s\",\"ranges\":[{\"from\":%s},{\"to\":%s},{\"from\":%s,\"to\":%s%s}]%s}".formatted(isDate ? "date_range" : "range",
-                field.name(), bounds.get(), bounds.get(), bounds.get(), bounds.get(), values.nextOption("key", "\"named\""), values.nextOption("keyed", "true"));
+        Supplier<String> bounds = isDate || field.name().startsWith("c")
+                ? field.generator()
+                : () -> Double.toString(values.nextInt(12) / 4.0 - 1);
+        return "\"%s\":{\"field\":\"%s\",\"ranges\":[{\"from\":%s},{\"to\":%s},{\"from\":%s,\"to\":%s%s}]%s}"
+                .formatted(
+                        isDate ? "date_range" : "range",
+                        field.name(),
+                        bounds.get(),
+                        bounds.get(),
+                        bounds.get(),
+                        bounds.get(),
+                        values.nextOption("key", "\"named\""),
+                        values.nextOption("keyed", "true"));
     }
 }

@@ -1,6 +1,7 @@
 package io.seqstore.tests.search;
 
 import java.util.function.Supplier;
+
 /** Seeded bulk requests with overwrites, deletes, arrays, nulls, absent fields and dotted keys. */
 record RandomDocuments(RandomValues values) {
     static final String EXPLICIT_MAPPING = """
@@ -15,7 +16,8 @@ record RandomDocuments(RandomValues values) {
         for (int operation = 0; operation < operationCount; operation++) {
             int id = values.nextInt(idCount);
             boolean isDelete = values.isOneIn(8);
-            bulk.append("{\"%s\":{\"_id\":\"id-%d\"}}\n".formatted(isDelete ? "delete" : "index", id)).append(isDelete ? "" : createDocument(id) + "\n");
+            bulk.append("{\"%s\":{\"_id\":\"id-%d\"}}\n".formatted(isDelete ? "delete" : "index", id))
+                    .append(isDelete ? "" : createDocument(id) + "\n");
         }
         return bulk.toString();
     }
@@ -24,7 +26,8 @@ record RandomDocuments(RandomValues values) {
         String address = RandomValues.quoteText(values.nextAddress());
         return "{\"uid\":" + id
                 + createMember("time", 1, () -> "\"" + values.nextInstant() + "\"")
-                + createMember("precise", 2, () -> "\"" + values.nextInstant().plusNanos(values.nextInt(1_000_000)) + "\"")
+                + createMember(
+                        "precise", 2, () -> "\"" + values.nextInstant().plusNanos(values.nextInt(1_000_000)) + "\"")
                 + ",\"level\":" + RandomValues.quoteText(values.nextKeyword())
                 + createMember("tags", 4, () -> RandomValues.quoteText(values.nextKeyword()))
                 + createMember("count", 3, values::nextLong)
@@ -33,7 +36,10 @@ record RandomDocuments(RandomValues values) {
                 + createMember("ok", 1, values::nextBoolean)
                 + createMember("message", 2, () -> RandomValues.quoteText(values.nextText(12)))
                 + createMember("title", 1, () -> RandomValues.quoteText(values.nextText(4)))
-                + values.selectOne("", ",\"client.ip\":" + address, ",\"client\":{\"ip\":" + address + ",\"port\":" + values.nextLong() + "}",
+                + values.selectOne(
+                        "",
+                        ",\"client.ip\":" + address,
+                        ",\"client\":{\"ip\":" + address + ",\"port\":" + values.nextLong() + "}",
                         ",\"client\":[{\"ip\":" + address + "},{\"port\":" + values.nextLong() + "}]")
                 + "}";
     }
@@ -42,6 +48,9 @@ record RandomDocuments(RandomValues values) {
         if (values.isOneIn(6)) {
             return values.nextOption(name, "null", "[]");
         }
-        return ",\"" + name + "\":" + (maxValueCount > 1 && values.isOneIn(2) ? values.nextArray(maxValueCount, generator) : generator.get());
+        return ",\"" + name + "\":"
+                + (maxValueCount > 1 && values.isOneIn(2)
+                        ? values.nextArray(maxValueCount, generator)
+                        : generator.get());
     }
 }

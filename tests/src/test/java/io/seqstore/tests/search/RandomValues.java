@@ -1,20 +1,55 @@
 package io.seqstore.tests.search;
 
-import java.time.temporal.ChronoUnit;
-import java.util.Random;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.time.Instant;
-import java.util.stream.Stream;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.List;
-import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.stream.Stream;
+
 /** Seeded field values as JSON text. Documents and queries draw from the same small sets, so most queries match something. */
 final class RandomValues {
-    private static final List<String> WORDS = List.of("error", "Error", "errors", "timeout", "connection", "refused", "disk", "full", "user", "login",
-            "the", "a", "GET", "404", "3.14", "10.0.0.1", "don't", "foo_bar", "re-try", "a.b.c", "café", "Straße", "ΣΟΦΙΑ", "ошибка", "日本語", "エラー", "😀");
-    private static final List<String> KEYWORDS = List.of("INFO", "info", "WARN", "ERROR", "web-1", "web-10", "web-2", "db 1", "", "é", "Ünï", "日本", "～", "😀", "42", "a*b");
+    private static final List<String> WORDS = List.of(
+            "error",
+            "Error",
+            "errors",
+            "timeout",
+            "connection",
+            "refused",
+            "disk",
+            "full",
+            "user",
+            "login",
+            "the",
+            "a",
+            "GET",
+            "404",
+            "3.14",
+            "10.0.0.1",
+            "don't",
+            "foo_bar",
+            "re-try",
+            "a.b.c",
+            "café",
+            "Straße",
+            "ΣΟΦΙΑ",
+            "ошибка",
+            "日本語",
+            "エラー",
+            "😀");
+    private static final List<String> KEYWORDS = List.of(
+            "INFO", "info", "WARN", "ERROR", "web-1", "web-10", "web-2", "db 1", "", "é", "Ünï", "日本", "～", "😀", "42",
+            "a*b");
     /** Around the daylight saving transitions of New York, Berlin and Lord Howe, and a leap day. */
-    private static final List<String> ANCHORS = List.of("2024-02-29T12:00:00Z", "2024-03-10T07:00:00Z", "2024-03-31T01:00:00Z", "2024-04-06T15:00:00Z", "2023-11-05T06:00:00Z", "2024-01-01T00:00:00Z");
+    private static final List<String> ANCHORS = List.of(
+            "2024-02-29T12:00:00Z",
+            "2024-03-10T07:00:00Z",
+            "2024-03-31T01:00:00Z",
+            "2024-04-06T15:00:00Z",
+            "2023-11-05T06:00:00Z",
+            "2024-01-01T00:00:00Z");
 
     private final Random random;
 
@@ -86,6 +121,12 @@ final class RandomValues {
     }
 
     String nextTimeZone() {
-        return nextOption("time_zone", "\"America/New_York\"", "\"Europe/Berlin\"", "\"Australia/Lord_Howe\"", "\"+05:30\"", "\"-08:00\"");
+        return nextOption(
+                "time_zone",
+                "\"America/New_York\"",
+                "\"Europe/Berlin\"",
+                "\"Australia/Lord_Howe\"",
+                "\"+05:30\"",
+                "\"-08:00\"");
     }
 }

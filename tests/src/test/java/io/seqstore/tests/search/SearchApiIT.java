@@ -1,18 +1,19 @@
 package io.seqstore.tests.search;
 
-import java.util.stream.Stream;
-import java.util.List;
-import io.seqstore.tests.Polling;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import io.seqstore.tests.http.JsonClient;
-import java.util.stream.IntStream;
-import io.seqstore.tests.harness.TestCluster;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 /** The search endpoints on a healthy cluster. */
 class SearchApiIT {
@@ -21,7 +22,9 @@ class SearchApiIT {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = TestCluster.builder(3).withSetting("search.max_open_scroll_context", "3").start();
+        cluster = TestCluster.builder(3)
+                .withSetting("search.max_open_scroll_context", "3")
+                .start();
         SampleLogs.createIndex(cluster, "app-1", "{\"number_of_shards\":3}", 0, DOCUMENT_COUNT / 2);
         SampleLogs.createIndex(cluster, "app-2", "{\"number_of_shards\":3}", DOCUMENT_COUNT / 2, DOCUMENT_COUNT);
     }
@@ -34,14 +37,32 @@ class SearchApiIT {
     @Test
     void answersGrafanaRequestSequence() {
         JsonClient client = cluster.getClient();
-        assertThat(client.get("/").requireSuccess().at("/version/build_flavor").asText()).isEqualTo("default");
-        assertThat(client.get("/_cluster/health?wait_for_status=yellow").requireSuccess().path("status").asText()).isIn("green", "yellow");
-        assertThat(client.get("/app-*/_field_caps?fields=@timestamp").requireSuccess().at("/fields/@timestamp/date/aggregatable").asBoolean()).isTrue();
-        JsonNode fields = client.get("/app-*/_field_caps?fields=*").requireSuccess().path("fields");
+        assertThat(client.get("/").requireSuccess().at("/version/build_flavor").asText())
+                .isEqualTo("default");
+        assertThat(client.get("/_cluster/health?wait_for_status=yellow")
+                        .requireSuccess()
+                        .path("status")
+                        .asText())
+                .isIn("green", "yellow");
+        assertThat(client.get("/app-*/_field_caps?fields=@timestamp")
+                        .requireSuccess()
+                        .at("/fields/@timestamp/date/aggregatable")
+                        .asBoolean())
+                .isTrue();
+        JsonNode fields =
+                client.get("/app-*/_field_caps?fields=*").requireSuccess().path("fields");
         assertThat(fields.at("/level.keyword/keyword/searchable").asBoolean()).isTrue();
         assertThat(fields.at("/_id/_id/metadata_field").asBoolean()).isTrue();
-        assertThat(client.get("/_resolve/index/*").requireSuccess().path("indices").findValuesAsText("name")).contains("app-1", "app-2");
-        assertThat(client.get("/app-1/_mapping").requireSuccess().at("/app-1/mappings/properties/number/type").asText()).isEqualTo("long");
+        assertThat(client.get("/_resolve/index/*")
+                        .requireSuccess()
+                        .path("indices")
+                        .findValuesAsText("name"))
+                .contains("app-1", "app-2");
+        assertThat(client.get("/app-1/_mapping")
+                        .requireSuccess()
+                        .at("/app-1/mappings/properties/number/type")
+                        .asText())
+                .isEqualTo("long");
 
         String request = """
                 HEADER
@@ -57,16 +78,21 @@ class SearchApiIT {
                 {"size":2,QUERY,SORT,"search_after":[1700002000000,0]}
                 HEADER
                 {"query":{"query_string":{"query":"disk AND ("}}}
-                """
-                .replace("HEADER", "{\"index\":\"app-*,absent\",\"search_type\":\"query_then_fetch\",\"ignore_unavailable\":true}")
+                """.replace(
+                        "HEADER",
+                        "{\"index\":\"app-*,absent\",\"search_type\":\"query_then_fetch\",\"ignore_unavailable\":true}")
                 .replace("QUERY", """
                         "query":{"bool":{"filter":[{"range":{"@timestamp":{"gte":1700001000000,"lte":1700004000000,"format":"epoch_millis"}}},\
                         {"query_string":{"analyze_wildcard":true,"query":"disk AND fu*"}}]}}""")
-                .replace("SORT", "\"sort\":[{\"@timestamp\":{\"order\":\"desc\",\"unmapped_type\":\"boolean\"}},{\"_doc\":{\"order\":\"desc\"}}]")
+                .replace(
+                        "SORT",
+                        "\"sort\":[{\"@timestamp\":{\"order\":\"desc\",\"unmapped_type\":\"boolean\"}},{\"_doc\":{\"order\":\"desc\"}}]")
                 .replace("HISTOGRAM", """
                         {"date_histogram":{"field":"@timestamp","fixed_interval":"1000000ms","min_doc_count":0,\
                         "extended_bounds":{"min":1700001000000,"max":1700004000000},"format":"epoch_millis"}}""");
-        JsonNode responses = client.post("/_msearch?max_concurrent_shard_requests=5", request).requireSuccess().path("responses");
+        JsonNode responses = client.post("/_msearch?max_concurrent_shard_requests=5", request)
+                .requireSuccess()
+                .path("responses");
 
         assertThat(responses.at("/0/hits/total/value").asInt()).isEqualTo(1000);
         assertThat(responses.at("/0/hits/hits")).hasSize(500);
@@ -74,18 +100,24 @@ class SearchApiIT {
         assertThat(newest.path("_id").asText()).isEqualTo("2998");
         assertThat(newest.at("/sort/0").asLong()).isEqualTo(1_700_002_998_000L);
         assertThat(newest.at("/fields/@timestamp/0").asText()).isEqualTo("2023-11-14T23:03:18.000Z");
-        assertThat(newest.at("/highlight/message/0").asText()).isEqualTo("@HIGHLIGHT@Disk@/HIGHLIGHT@ is @HIGHLIGHT@full@/HIGHLIGHT@");
-        assertThat(responses.at("/0/aggregations/1/buckets").findValuesAsText("doc_count")).containsExactly("500", "500", "0", "0");
-        assertThat(responses.at("/1/aggregations/2/buckets")).extracting(bucket -> bucket.path("key").asText() + "=" + bucket.at("/3/buckets/0/doc_count"))
+        assertThat(newest.at("/highlight/message/0").asText())
+                .isEqualTo("@HIGHLIGHT@Disk@/HIGHLIGHT@ is @HIGHLIGHT@full@/HIGHLIGHT@");
+        assertThat(responses.at("/0/aggregations/1/buckets").findValuesAsText("doc_count"))
+                .containsExactly("500", "500", "0", "0");
+        assertThat(responses.at("/1/aggregations/2/buckets"))
+                .extracting(bucket -> bucket.path("key").asText() + "=" + bucket.at("/3/buckets/0/doc_count"))
                 .containsExactly("INFO=300", "ERROR=100", "unknown=100");
-        assertThat(responses.at("/2/aggregations/1/buckets").findValuesAsText("key")).containsExactly("ERROR", "INFO");
+        assertThat(responses.at("/2/aggregations/1/buckets").findValuesAsText("key"))
+                .containsExactly("ERROR", "INFO");
         assertThat(responses.at("/3/hits/hits").findValuesAsText("_id")).containsExactly("1998", "1996");
         assertThat(responses.at("/4/status").asInt()).isEqualTo(400);
     }
 
     @Test
     void pagesAcrossNodesAndSkipsShardsOutsideTheTimeRange() {
-        JsonNode response = cluster.getClient().get("/app-*/_search?q=@timestamp:%3E%3D1700002000000&sort=number:desc&from=100&size=3&_source=false").requireSuccess();
+        JsonNode response = cluster.getClient()
+                .get("/app-*/_search?q=@timestamp:%3E%3D1700002000000&sort=number:desc&from=100&size=3&_source=false")
+                .requireSuccess();
         assertThat(response.at("/hits/hits").findValuesAsText("_id")).containsExactly("2899", "2898", "2897");
         assertThat(response.at("/_shards/skipped").asInt()).isEqualTo(3);
     }
@@ -94,39 +126,70 @@ class SearchApiIT {
     void scrollsOneSnapshotThroughDeletesAndCompaction() {
         SampleLogs.createIndex(cluster, "scrolled", "{\"number_of_shards\":3}", 0, 1000);
         JsonClient client = cluster.getClient();
-        JsonNode page = client.post("/scrolled/_search?scroll=5m", "{\"size\":150,\"sort\":\"_doc\"}").requireSuccess();
-        JsonNode deletion = client.post("/scrolled/_delete_by_query?refresh=true&scroll_size=120&q=message:disk").requireSuccess();
+        JsonNode page = client.post("/scrolled/_search?scroll=5m", "{\"size\":150,\"sort\":\"_doc\"}")
+                .requireSuccess();
+        JsonNode deletion = client.post("/scrolled/_delete_by_query?refresh=true&scroll_size=120&q=message:disk")
+                .requireSuccess();
         assertThat(deletion.path("deleted").asInt()).isEqualTo(500);
         assertThat(SampleLogs.countDocuments(client, "/scrolled/_count")).isEqualTo(500);
         client.post("/scrolled/_flush").requireSuccess();
         client.post("/scrolled/_forcemerge").requireSuccess();
 
         List<Integer> numbers = new ArrayList<>();
-        Map<String, String> continuation = Map.of("scroll_id", page.path("_scroll_id").asText());
+        Map<String, String> continuation =
+                Map.of("scroll_id", page.path("_scroll_id").asText());
         for (int pageIndex = 0; !page.at("/hits/hits").isEmpty(); pageIndex++) {
             assertThat(page.at("/hits/total/value").asInt()).isEqualTo(1000);
-            page.at("/hits/hits").forEach(hit -> numbers.add(hit.at("/_source/number").asInt()));
-            page = cluster.getClient("node-" + (1 + pageIndex % 3)).post("/_search/scroll", continuation).requireSuccess();
+            page.at("/hits/hits")
+                    .forEach(hit -> numbers.add(hit.at("/_source/number").asInt()));
+            page = cluster.getClient("node-" + (1 + pageIndex % 3))
+                    .post("/_search/scroll", continuation)
+                    .requireSuccess();
         }
-        assertThat(numbers.stream().sorted().toList()).isEqualTo(IntStream.range(0, 1000).boxed().toList());
-        assertThat(client.send("DELETE", "/_search/scroll", continuation).requireSuccess().path("num_freed").asInt()).isEqualTo(1);
+        assertThat(numbers.stream().sorted().toList())
+                .isEqualTo(IntStream.range(0, 1000).boxed().toList());
+        assertThat(client.send("DELETE", "/_search/scroll", continuation)
+                        .requireSuccess()
+                        .path("num_freed")
+                        .asInt())
+                .isEqualTo(1);
         assertThat(client.post("/_search/scroll", continuation).status()).isEqualTo(404);
     }
 
     @Test
     void limitsOpenScrollsUntilOneExpires() {
         JsonClient client = cluster.getClient("node-3");
-        List<String> scrollIds = Stream.generate(() -> client.post("/app-1/_search?scroll=1h").requireSuccess().path("_scroll_id").asText()).limit(3).toList();
+        List<String> scrollIds = Stream.generate(() -> client.post("/app-1/_search?scroll=1h")
+                        .requireSuccess()
+                        .path("_scroll_id")
+                        .asText())
+                .limit(3)
+                .toList();
         assertThat(client.post("/app-1/_search?scroll=1h").status()).isEqualTo(429);
-        client.post("/_search/scroll", Map.of("scroll_id", scrollIds.getFirst(), "scroll", "1ms")).requireSuccess();
-        Polling.waitUntil("a scroll has expired", () -> client.post("/app-1/_search?scroll=1h").isSuccessful());
-        assertThat(client.delete("/_search/scroll/_all").requireSuccess().path("num_freed").asInt()).isEqualTo(3);
+        client.post("/_search/scroll", Map.of("scroll_id", scrollIds.getFirst(), "scroll", "1ms"))
+                .requireSuccess();
+        Polling.waitUntil(
+                "a scroll has expired",
+                () -> client.post("/app-1/_search?scroll=1h").isSuccessful());
+        assertThat(client.delete("/_search/scroll/_all")
+                        .requireSuccess()
+                        .path("num_freed")
+                        .asInt())
+                .isEqualTo(3);
     }
 
     @Test
     void reportsTimeout() {
-        assertThat(cluster.getClient().get("/app-1/_search?timeout=0ms").requireSuccess().path("timed_out").asBoolean()).isTrue();
-        assertThat(cluster.getClient().get("/app-1/_search?timeout=0ms&allow_partial_search_results=false").status()).isEqualTo(504);
+        assertThat(cluster.getClient()
+                        .get("/app-1/_search?timeout=0ms")
+                        .requireSuccess()
+                        .path("timed_out")
+                        .asBoolean())
+                .isTrue();
+        assertThat(cluster.getClient()
+                        .get("/app-1/_search?timeout=0ms&allow_partial_search_results=false")
+                        .status())
+                .isEqualTo(504);
     }
 
     @Test
@@ -134,14 +197,16 @@ class SearchApiIT {
         SampleLogs.createIndex(cluster, "recent", "{\"number_of_shards\":2,\"refresh_interval\":\"300ms\"}", 0, 1);
         JsonClient client = cluster.getClient();
         for (int count = 2; count <= 16; count++) {
-            client.post("/recent/_doc" + (count % 3 == 0 ? "?refresh=true" : ""), "{}").requireSuccess();
+            client.post("/recent/_doc" + (count % 3 == 0 ? "?refresh=true" : ""), "{}")
+                    .requireSuccess();
             if (count % 3 == 1) {
                 cluster.getClient("node-2").post("/recent/_refresh").requireSuccess();
             } else if (count % 3 == 2) {
                 Polling.sleepMillis(301);
             }
             for (String nodeName : cluster.getDataNodeNames()) {
-                assertThat(SampleLogs.countDocuments(client, "/recent/_count?preference=_only_nodes:" + nodeName)).isEqualTo(count);
+                assertThat(SampleLogs.countDocuments(client, "/recent/_count?preference=_only_nodes:" + nodeName))
+                        .isEqualTo(count);
             }
         }
     }

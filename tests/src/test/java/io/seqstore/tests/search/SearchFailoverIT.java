@@ -1,17 +1,20 @@
 package io.seqstore.tests.search;
 
-import io.seqstore.tests.Polling;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.api.Test;
-import io.seqstore.tests.http.JsonClient;
-import io.seqstore.tests.harness.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import org.junit.jupiter.api.Test;
+
 /** Searches while copies are paused or lost. */
 class SearchFailoverIT {
     @Test
     void answersCorrectlyOrNotAtAll() throws Exception {
         try (TestCluster cluster = TestCluster.start(3)) {
-            SampleLogs.createIndex(cluster, "replicated", "{\"number_of_shards\":3,\"refresh_interval\":\"-1\"}", 0, 300);
+            SampleLogs.createIndex(
+                    cluster, "replicated", "{\"number_of_shards\":3,\"refresh_interval\":\"-1\"}", 0, 300);
             SampleLogs.createIndex(cluster, "single", "{\"number_of_shards\":3,\"number_of_replicas\":0}", 0, 300);
             String victim = cluster.findPrimaryNode("single", 0);
             JsonClient survivor = cluster.getClient(victim.equals("node-1") ? "node-2" : "node-1");
@@ -21,19 +24,30 @@ class SearchFailoverIT {
 
             // The paused copies miss a write and its refresh.
             cluster.pauseNode(victim);
-            assertThat(Polling.retryUntilSuccess("other copies answer", () -> SampleLogs.countDocuments(survivor, "/replicated/_count"))).isEqualTo(300);
+            assertThat(Polling.retryUntilSuccess(
+                            "other copies answer", () -> SampleLogs.countDocuments(survivor, "/replicated/_count")))
+                    .isEqualTo(300);
             survivor.put("/replicated/_doc/late?refresh=true", "{}").requireSuccess();
-            assertThat(SampleLogs.countDocuments(survivor, "/replicated/_count")).isEqualTo(301);
+            assertThat(SampleLogs.countDocuments(survivor, "/replicated/_count"))
+                    .isEqualTo(301);
             cluster.resumeNode(victim);
-            assertThat(Polling.retryUntilSuccess("the resumed copies answer", () -> SampleLogs.countDocuments(victimClient, pinnedCount))).isEqualTo(301);
+            assertThat(Polling.retryUntilSuccess(
+                            "the resumed copies answer", () -> SampleLogs.countDocuments(victimClient, pinnedCount)))
+                    .isEqualTo(301);
 
             cluster.waitForGreen();
             cluster.killNodes(victim);
-            assertThat(survivor.get("/replicated/_search?size=400").requireSuccess().at("/hits/hits")).hasSize(301);
+            assertThat(survivor.get("/replicated/_search?size=400")
+                            .requireSuccess()
+                            .at("/hits/hits"))
+                    .hasSize(301);
             assertThat(survivor.get(pinnedCount).status()).isEqualTo(503);
             assertThat(survivor.get("/single/_search").status()).isEqualTo(503);
-            JsonNode partial = survivor.get("/single,replicated/_search?allow_partial_search_results=true").requireSuccess();
-            assertThat(partial.at("/_shards/failures").findValuesAsText("index")).isNotEmpty().containsOnly("single");
+            JsonNode partial = survivor.get("/single,replicated/_search?allow_partial_search_results=true")
+                    .requireSuccess();
+            assertThat(partial.at("/_shards/failures").findValuesAsText("index"))
+                    .isNotEmpty()
+                    .containsOnly("single");
             assertThat(partial.at("/hits/total/value").asInt()).isBetween(301, 600);
         }
     }

@@ -1,14 +1,12 @@
 package io.seqstore.search.query.sort;
 
-import io.seqstore.search.query.ValueBlock;
 import io.seqstore.search.query.SegmentMatches;
+import io.seqstore.search.query.ValueBlock;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.DocIdSetIterator;
 
 /**
  * Collects hits that are sorted by a field. It visits segments, and blocks within them, starting where the best values
@@ -18,7 +16,6 @@ public final class FieldHitCollector {
     /** Each window needs a new scorer, so windows grow quickly. */
     private static final int WINDOW_GROWTH_FACTOR = 4;
 
-    
     private final TopHits topHits;
     private final SortColumn column;
     private final HitCounter counter;
@@ -85,5 +82,4 @@ public final class FieldHitCollector {
                 || (block.hasMissingValues() && topHits.isCompetitive(column.getMissingRank(), column.getMissingRank()))
                 || (!isCounted && !counter.isLimitExceeded());
     }
-
 }

@@ -39,9 +39,11 @@ public record HitOrder(List<SortKey> keys) implements Comparator<Hit> {
 
     /** Returns whether this is the default order, for which hits show no sort values. */
     public boolean isByRelevance() {
-        return keys.size() == 1 && startsWithRelevance(); }
+        return keys.size() == 1 && startsWithRelevance();
+    }
 
-public boolean startsWithRelevance() { return  keys.getFirst().isScore() && keys.getFirst().descending();
+    public boolean startsWithRelevance() {
+        return keys.getFirst().isScore() && keys.getFirst().descending();
     }
 
     @Override

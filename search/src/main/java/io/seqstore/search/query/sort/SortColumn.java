@@ -31,7 +31,8 @@ public final class SortColumn {
     private final ValueType type;
     private final ValueFormat format;
     private final Column column;
-    private final long nowMillis; private final boolean isMapped;
+    private final long nowMillis;
+    private final boolean isMapped;
     private final @Nullable TypedValue missingValue;
     private long missingRank;
 
@@ -184,5 +185,8 @@ public final class SortColumn {
         return format.parseValue(JsonFields.requireScalar("search_after", value), nowMillis);
     }
 
-private long getMissingNumber() { long highest = type == ValueType.BOOLEAN ? Integer.MAX_VALUE : Long.MAX_VALUE; return key.missingFirst() == key.descending() ? highest : ~highest; }
+    private long getMissingNumber() {
+        long highest = type == ValueType.BOOLEAN ? Integer.MAX_VALUE : Long.MAX_VALUE;
+        return key.missingFirst() == key.descending() ? highest : ~highest;
+    }
 }

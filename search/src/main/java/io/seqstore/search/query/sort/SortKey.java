@@ -55,7 +55,8 @@ public record SortKey(
                     case "keyword", "" -> ValueType.STRING;
                     case "ip" -> ValueType.IP;
                     case "double", "float", "half_float" -> ValueType.DOUBLE;
-                    case "boolean" -> ValueType.BOOLEAN; case "date" -> ValueType.DATE;
+                    case "boolean" -> ValueType.BOOLEAN;
+                    case "date" -> ValueType.DATE;
                     default -> ValueType.LONG;
                 },
                 fields.getString("format"));

@@ -24,7 +24,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -57,9 +59,17 @@ public final class SearchService implements AutoCloseable {
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
         transport = new SearchTransport(nodeTransport, metadata, settings.get(NodeSettings.NODE_NAME));
         maxDuration = settings.get(SearchSettings.MAX_DURATION);
-        searchThreads = Executors.newFixedThreadPool(
-                Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS)),
-                Thread.ofPlatform().name("search-", 0).daemon().factory());
+        int threadCount = Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS));
+        searchThreads = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("search-", 0).daemon().factory(),
+                (_, _) -> {
+                    throw StoreException.ofUnavailableShard("node [" + transport.localNodeName() + "] is stopping");
+                });
         contexts = new SearchContexts(
                 MAX_CONCURRENT_SEARCH_COUNT + maxScrollCount,
                 new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));

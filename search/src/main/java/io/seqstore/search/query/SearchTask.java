@@ -46,7 +46,8 @@ public final class SearchTask implements AutoCloseable {
     /** Throws if the search was cancelled or is past its deadline. Long loops call this every few thousand documents. */
     public void checkActive() {
         if (cancelled) {
-            throw new StoreException(400, "task_cancelled_exception", "the search was cancelled");
+            // Status 503 makes a coordinator try another copy when this node is stopping.
+            throw new StoreException(503, "task_cancelled_exception", "the search was cancelled");
         }
         if (System.nanoTime() - deadlineNanos > 0) {
             throw createTimeoutError(timeout);

@@ -29,7 +29,7 @@ final class JsonComparison {
                     .orElse(null);
         }
         double tolerance = path.endsWith("_score") ? 1e-4 : 1e-9;
-        boolean isEqual = expected.isDouble() && actual.isDouble()
+        boolean isEqual = (expected.isDouble() && actual.isDouble())
                 ? Math.abs(expected.asDouble() - actual.asDouble()) <= tolerance
                 : expected.equals(actual);
         return isEqual ? null : "%s: expected %.200s but was %.200s".formatted(path, expected, actual);

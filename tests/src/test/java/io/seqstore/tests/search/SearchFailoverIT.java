@@ -6,10 +6,40 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Searches while copies are paused or lost. */
 class SearchFailoverIT {
+    @Test
+    void failsNoSearchDuringRollingRestart() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            SampleLogs.createIndex(cluster, "logs", "{\"number_of_shards\":6}", 0, 600);
+            JsonClient client = cluster.getClient("node-1");
+            AtomicBoolean restarted = new AtomicBoolean();
+            CompletableFuture<Void> searches = CompletableFuture.runAsync(
+                    () -> {
+                        while (!restarted.get()) {
+                            assertThat(client.get("/logs/_search?sort=number&size=100")
+                                            .requireSuccess()
+                                            .at("/hits/hits/99/_id")
+                                            .asText())
+                                    .isEqualTo("99");
+                        }
+                    },
+                    Thread::startVirtualThread);
+            for (String nodeName : List.of("node-2", "node-3")) {
+                cluster.stopNodes(nodeName);
+                cluster.startNodes(nodeName);
+                cluster.waitForGreen();
+            }
+            restarted.set(true);
+            searches.join();
+        }
+    }
+
     @Test
     void answersCorrectlyOrNotAtAll() throws Exception {
         try (TestCluster cluster = TestCluster.start(3)) {

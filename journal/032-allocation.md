@@ -44,3 +44,5 @@ charge for each new one. Measured in the same test: 12–20 peers (mean 14.5), 1
   handoffs among 640 shards in three minutes, on saturated machines. Now a handoff needs a 25% difference.
 - Handback waited only for the node's liveness to be stable. A node with a slow disk stays live, so it would have received
   the primaries that it had just resigned. Removals and resignations now restart the delay.
+- A relative tolerance alone let a 5-node cluster with 6 shards and 500 documents/s move one shard twice in 20 s during
+  fault tests. Moves now need an absolute difference too, and a new leader waits the whole delay.

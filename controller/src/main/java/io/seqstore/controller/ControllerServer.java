@@ -136,6 +136,8 @@ public final class ControllerServer implements AutoCloseable {
         if (raft.getLeaderTerm() > 0) {
             List<Command> commands = rebalanceScheduler.planRound(state.metadata(), FaultPoints.getWallClockMillis());
             executor.execute(() -> proposeCommands(commands));
+        } else {
+            rebalanceScheduler.recordFollowerRole(FaultPoints.getWallClockMillis());
         }
     }
 

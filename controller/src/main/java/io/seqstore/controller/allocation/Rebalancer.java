@@ -30,10 +30,12 @@ public final class Rebalancer {
     private static final int MAX_RECOVERING_COPIES_PER_NODE = 4;
     private static final int MAX_RELOCATIONS_PER_SOURCE = 8;
     private static final int MAX_HANDOFFS_PER_TARGET = 4;
-    private static final double MIN_REFERENCE_WRITE_RATE = 250;
+    private static final double MIN_REFERENCE_WRITE_RATE = 1_000;
 
     /** The load difference between two nodes, relative to the mean load, that does not justify copying data. */
     private static final double LOAD_TOLERANCE = 0.2;
+
+    private static final double MIN_ABSOLUTE_LOAD_TOLERANCE = 3.5;
 
     /** The difference in primary load, relative to the busier node, that does not justify pausing a shard. */
     private static final double PRIMARY_LOAD_TOLERANCE = 0.25;
@@ -101,7 +103,10 @@ public final class Rebalancer {
                     .summaryStatistics();
             Set<String> racks = nodes.stream().map(NodeMetadata::rack).collect(Collectors.toSet());
             nodes.forEach(node -> separateFailureDomains(node, racks.size()));
-            nodes.forEach(node -> balanceCopies(node, copyLoads.getMin(), copyLoads.getAverage() * LOAD_TOLERANCE));
+            nodes.forEach(node -> balanceCopies(
+                    node,
+                    copyLoads.getMin(),
+                    Math.max(MIN_ABSOLUTE_LOAD_TOLERANCE, copyLoads.getAverage() * LOAD_TOLERANCE)));
         }
         nodes.forEach(this::balancePrimaries);
         return commands;

@@ -32,6 +32,7 @@ public final class RebalanceScheduler {
     private final Map<String, NodeUsage> usageByNode = new HashMap<>();
     private final Map<ShardId, Double> writeRates = new HashMap<>();
     private final Map<String, Long> lastFaultMillisByNode = new HashMap<>();
+    private long leaderSinceMillis;
     private long plannedVersion;
     private long roundCount;
 
@@ -39,6 +40,11 @@ public final class RebalanceScheduler {
         lowWatermark = lowWatermarkPercent / 100.0;
         highWatermark = highWatermarkPercent / 100.0;
         this.rebalanceDelay = rebalanceDelay;
+    }
+
+    /** A new leader has not seen the recent faults, so the rebalance delay starts again. */
+    public void recordFollowerRole(long nowMillis) {
+        leaderSinceMillis = nowMillis;
     }
 
     public void recordUsage(String nodeName, NodeUsage usage) {
@@ -50,12 +56,14 @@ public final class RebalanceScheduler {
         for (ShardMetadata shard : delta.changedShards()) {
             ShardMetadata before = Objects.requireNonNullElse(previous.findShard(shard.shardId()), shard);
             for (AssignedCopy copy : before.assignedCopies()) {
-                boolean removed =
-                        before.findInSyncCopy(copy.nodeName()) != null && shard.findInSyncCopy(copy.nodeName()) == null;
+                boolean wasInSync = before.findInSyncCopy(copy.nodeName()) != null;
+                boolean leftOrRejoined = wasInSync != (shard.findInSyncCopy(copy.nodeName()) != null)
+                        && before.primaryTerm() > 0
+                        && copy.replacedCopyId() == 0;
                 boolean deposed = copy.nodeName().equals(before.primaryNode())
                         && before.handoffNode() == null
                         && shard.primaryTerm() > before.primaryTerm();
-                if (!copy.retiring() && (removed || deposed)) {
+                if (!copy.retiring() && (leftOrRejoined || deposed)) {
                     lastFaultMillisByNode.put(copy.nodeName(), nowMillis);
                 }
             }
@@ -85,7 +93,9 @@ public final class RebalanceScheduler {
     }
 
     private boolean isStable(NodeMetadata node, long nowMillis) {
-        long changedAtMillis = Math.max(node.stateSinceMillis(), lastFaultMillisByNode.getOrDefault(node.name(), 0L));
+        long changedAtMillis = Math.max(
+                Math.max(leaderSinceMillis, node.stateSinceMillis()),
+                lastFaultMillisByNode.getOrDefault(node.name(), 0L));
         return !rebalanceDelay.isNegative() && Math.abs(nowMillis - changedAtMillis) >= rebalanceDelay.toMillis();
     }
 

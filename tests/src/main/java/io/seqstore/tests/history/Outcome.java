@@ -10,7 +10,7 @@ public enum Outcome {
     CONFLICT,
     /** Status 429 or a refused connection: the write must never take effect. */
     REJECTED,
-    /** A timeout, a closed connection or status 5xx: the write may take effect once, at any later time. */
+    /** A timeout, a closed connection or status 503: the write may take effect once, at any later time. */
     UNKNOWN;
 
     public boolean isAcknowledged() {

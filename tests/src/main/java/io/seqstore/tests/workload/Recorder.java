@@ -85,10 +85,10 @@ final class Recorder implements AutoCloseable {
         return status == 429 || status == NOT_SENT ? Outcome.REJECTED : Outcome.UNKNOWN;
     }
 
-    /** All requests are valid and their indices exist, so a 4xx status other than 429 is a wrong answer. */
+    /** All requests are valid and their indices exist, so only statuses 429, 503 and 504 are acceptable errors. */
     void recordFailure(Exchange exchange) {
         int status = exchange.status;
-        if (status / 100 == 4 && status != 429) {
+        if (status >= 400 && status != 429 && status != 503 && status != 504) {
             recordEvent(new Event.InvalidResponse(exchange.toString()));
         } else if (status >= 429
                 && notedErrors.add(status

@@ -1,5 +1,6 @@
 package io.seqstore.tests.workload;
 
+import java.util.concurrent.ThreadLocalRandom;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.history.Event;
 import java.util.List;
@@ -10,12 +11,21 @@ import java.util.stream.Collectors;
 final class Queries {
     static final String REGISTER_SEARCH = "{\"size\":10000,\"version\":true,\"seq_no_primary_term\":true}";
 
+
+    /** Each of these matches every log document, through a different part of the search index. */
+    private static final List<String> UNIVERSAL_FILTERS = List.of(
+            "{\"match_all\":{}}",
+            "{\"match\":{\"message\":\"completed\"}}",
+            "{\"match_phrase\":{\"message\":\"from client\"}}",
+            "{\"range\":{\"base\":{\"gte\":0}}}");
+
     private Queries() {}
 
     static String formatLogSearch(long minBulk, long maxBulk) {
+        String filter = UNIVERSAL_FILTERS.get(ThreadLocalRandom.current().nextInt(UNIVERSAL_FILTERS.size()));
         return """
-                {"size":0,"query":{"range":{"bulk":{"gte":%d,"lte":%d}}},
-                 "aggs":{"bulks":{"terms":{"field":"bulk","size":10000}}}}""".formatted(minBulk, maxBulk);
+                {"size":0,"query":{"bool":{"filter":[%s,{"range":{"bulk":{"gte":%d,"lte":%d}}}]}},
+                 "aggs":{"bulks":{"terms":{"field":"bulk","size":10000}}}}""".formatted(filter, minBulk, maxBulk);
     }
 
     static Event.LogSearch parseLogSearch(Event.Call call, long minBulk, long maxBulk, JsonNode response) {

@@ -177,7 +177,13 @@ final class FaultScenario implements AutoCloseable {
         }
     }
 
-    /** Compacts until the node's copy of the first register shard can no longer replay from {@code seqNo}. */
+    long getMaxRegisterSeqNo(String observer) { return getTableRows(observer, "shards/" + REGISTERS, "shard,seq_no.max").stream()
+                    .filter(row -> row.path("shard").asInt() == 0)
+                    .mapToLong(row -> row.path("seq_no.max").asLong())
+                    .max()
+                    .orElseThrow();}
+
+/** Compacts until the node's copy of the first register shard can no longer replay from {@code seqNo}. */
     void compactHistoryPast(long seqNo, String name) {
         String path = "/" + REGISTERS + "/_operations?shard=0&size=1&from_seq_no=" + seqNo + "&preference=_only_nodes:"
                 + name;

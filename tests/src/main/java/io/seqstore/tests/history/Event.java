@@ -1,5 +1,6 @@
 package io.seqstore.tests.history;
 
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Refresh.class),
     @JsonSubTypes.Type(Event.FeedPage.class),
     @JsonSubTypes.Type(Event.FinalCopy.class),
-    @JsonSubTypes.Type(Event.Recovery.class),
+    @JsonSubTypes.Type(Event.Assignment.class), @JsonSubTypes.Type(Event.Recovery.class),
     @JsonSubTypes.Type(Event.InvalidResponse.class),
     @JsonSubTypes.Type(Event.Note.class)
 })
@@ -30,6 +31,7 @@ public sealed interface Event {
     record Header(String logIndex, String registerIndex, int shardCount, int keyCount, long startEpochMillis)
             implements Event {
         public static final long REFRESH_INTERVAL_NANOS = 1_000_000_000L;
+public static final int COPY_COUNT = 3;
     }
 
     /** {@code expectedVersion} is the condition of a compare-and-set; {@code result} was written or read. */
@@ -73,6 +75,9 @@ public sealed interface Event {
 
     /** A copy's retained history and checkpoints after writes and faults have stopped. */
     record FinalCopy(FeedPage history, long maxSeqNo, long localCheckpoint) implements Event {}
+
+    /** The nodes that had a copy of the shard, in sync or not, at some time. */
+    record Assignment(String index, int shard, Set<String> nodes) implements Event {}
 
     record Recovery(String index, int shard, String node, String mode, long fileBytes, String reason)
             implements Event {}

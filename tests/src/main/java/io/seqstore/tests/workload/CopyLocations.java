@@ -16,7 +16,7 @@ final class CopyLocations {
     private final Recorder recorder;
     private final Map<String, CopyOnWriteArrayList<String>> nodesByShard = new ConcurrentHashMap<>();
     private final Map<String, String> nodeNamesByUrl = new ConcurrentHashMap<>();
-    private final Set<Event.Recovery> recordedRecoveries = ConcurrentHashMap.newKeySet();
+    private final Set<Event> recordedEvents = ConcurrentHashMap.newKeySet();
 
     CopyLocations(Recorder recorder) {
         this.recorder = recorder;
@@ -32,16 +32,16 @@ final class CopyLocations {
         if (copies.status() != 200) {
             return;
         }
-        for (JsonNode copy : copies.body()) {
-            if (copy.hasNonNull("node")) {
-                getNodes(copy.path("index").asText(), copy.path("shard").asInt())
-                        .addIfAbsent(copy.path("node").asText());
+for (Event.Assignment assignment : Queries.parseAssignments(copies.body())) {
+            if (recordedEvents.add(assignment)) {
+                recorder.recordEvent(assignment);
+                getNodes(assignment.index(), assignment.shard()).addAllAbsent(assignment.nodes());
             }
         }
         Recorder.Exchange recoveries = recorder.sendRequest(client, "GET", Queries.formatRecoveryPath(header), null);
         if (recoveries.status() == 200) {
             Queries.parseRecoveries(recoveries.body()).stream()
-                    .filter(recordedRecoveries::add)
+                    .filter(recordedEvents::add)
                     .forEach(recorder::recordEvent);
         }
     }

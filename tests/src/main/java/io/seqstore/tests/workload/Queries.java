@@ -1,5 +1,6 @@
 package io.seqstore.tests.workload;
 
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.history.Event;
@@ -77,6 +78,17 @@ final class Queries {
     static String formatShardsPath(Event.Header header) {
         return "/_cat/shards/" + header.logIndex() + "," + header.registerIndex()
                 + "?format=json&h=index,shard,state,node,seq_no.max,seq_no.local_checkpoint,seq_no.global_checkpoint";
+    }
+
+    static List<Event.Assignment> parseAssignments(JsonNode copies) {
+        Map<Map.Entry<String, Integer>, Set<String>> nodesByShard = copies.valueStream()
+                .filter(copy -> copy.hasNonNull("node"))
+                .collect(Collectors.groupingBy(
+                        copy -> Map.entry(copy.required("index").asText(), copy.required("shard").asInt()),
+                        Collectors.mapping(copy -> copy.path("node").asText(), Collectors.toSet())));
+        return nodesByShard.entrySet().stream()
+                .map(entry -> new Event.Assignment(entry.getKey().getKey(), entry.getKey().getValue(), entry.getValue()))
+                .toList();
     }
 
     static String formatRecoveryPath(Event.Header header) {

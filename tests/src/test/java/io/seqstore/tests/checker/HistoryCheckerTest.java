@@ -1,5 +1,6 @@
 package io.seqstore.tests.checker;
 
+import java.util.Set;
 import static io.seqstore.tests.history.Version.TOMBSTONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -133,7 +134,15 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void detectsAFileCopy() {
+    void acceptsAFileCopyToANewCopy() {
+        events.add(new Event.Assignment(REGISTERS, 0, Set.of("node-1", "node-3", "node-4")));
+        events.add(new Event.Recovery(REGISTERS, 0, "node-2", "files", 4_096, ""));
+        assertViolations();
+    }
+
+    @Test
+    void detectsAFileCopyToAReturningCopy() {
+        events.add(new Event.Assignment(REGISTERS, 0, Set.of("node-1", "node-3")));
         events.add(new Event.Recovery(REGISTERS, 0, "node-2", "files", 4_096, ""));
         assertViolations(Rule.UNEXPECTED_FILE_COPY);
     }

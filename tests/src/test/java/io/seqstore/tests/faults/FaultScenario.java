@@ -1,5 +1,6 @@
 package io.seqstore.tests.faults;
 
+import java.util.stream.IntStream;
 import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +39,7 @@ final class FaultScenario implements AutoCloseable {
     static final String LOGS = "check-logs";
     static final String REGISTERS = "check-registers";
 
-    /** {@code -Dfaults.rounds=N} repeats each test's faults, and enables the variants that CI omits. */
+    /** {@code -Dfaults.rounds=N} runs every variant of each test's fault N times. */
     static final int ROUND_COUNT = Integer.getInteger("faults.rounds", 1);
 
     /** Longer than the controller waits for absent in-sync copies before it promotes a restarted one. */
@@ -62,6 +63,14 @@ final class FaultScenario implements AutoCloseable {
                 .create();
         network = new ProxyNetwork(cluster.getNodes(), directory);
         historyFile = cluster.getOutputDirectory().resolve("history.ndjson");
+    }
+
+    /** Returns every third variant by default, which bounds the time in CI, and all with {@code -Dfaults.rounds}. */
+    static <T> List<T> selectVariants(List<T> variants) {
+        return IntStream.range(0, ROUND_COUNT * variants.size())
+                .filter(index -> index % 3 == 0 || System.getProperty("faults.rounds") != null)
+                .mapToObj(index -> variants.get(index % variants.size()))
+                .toList();
     }
 
     /** Three nodes, each both a controller and a data node. */
@@ -99,6 +108,12 @@ final class FaultScenario implements AutoCloseable {
     /** Lets the workload run for this long, whether or not it is being answered. */
     void runWorkload(long millis) {
         Polling.sleepMillis(millis);
+    }
+
+    void stopWorkload() throws IOException {
+        runWorkload(500);
+        logStep("stop the workload");
+        workload.close();
     }
 
     /** Waits until every shard acknowledges new writes. */
@@ -333,9 +348,7 @@ final class FaultScenario implements AutoCloseable {
     }
 
     private Map<String, Long> checkHistory(boolean fileCopyAllowed) throws Exception {
-        runWorkload(500);
-        logStep("stop the workload");
-        workload.close();
+        stopWorkload();
         assertThat(cluster.getNodes()).as("nodes that exited").allMatch(node -> cluster.isRunning(node.name()));
         History history = FinalReader.appendFinalReads(History.read(historyFile), getUrls());
         Violations violations = HistoryChecker.checkHistory(history, fileCopyAllowed);

@@ -1,0 +1,70 @@
+package io.seqstore.tests.faults;
+
+import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+
+import io.seqstore.tests.injection.Fault;
+import org.junit.jupiter.api.Test;
+
+/** Disks that fail, fill up or slow down while the node keeps sending heartbeats. */
+class DiskFaultIT {
+    @Test
+    void failedLogFsyncFailsTheCopiesEvenThoughLaterCallsSucceed() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                String primary = scenario.findPrimaryNode();
+                scenario.triggerFault(new Fault.FailedFsync(".*/wal/.*"), primary);
+                scenario.waitUntilOutOfSync(primary, scenario.getDataNodesExcept(primary)[0]);
+                restartNode(scenario, primary);
+            }
+            scenario.checkPromises();
+        }
+    }
+
+    @Test
+    void survivesAFailedSegmentFsync() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                String primary = scenario.findPrimaryNode();
+                scenario.triggerFault(
+                        new Fault.FailedFsync(".*\\.seg"), primary, () -> scenario.requestCompaction(primary));
+                scenario.requestCompaction(primary);
+                restartNode(scenario, primary);
+            }
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    @Test
+    void survivesAFullDisk() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                String node = scenario.findControllerLeader("node-1");
+                scenario.triggerFault(new Fault.FullDisk(), node, () -> scenario.requestCompaction(node));
+                restartNode(scenario, node);
+            }
+            scenario.checkPromises();
+        }
+    }
+
+    @Test
+    void removesTheCopiesOnASlowDiskAndReadmitsThemByReplay() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            for (int round = 0; round < 4 * ROUND_COUNT; round++) {
+                String leader = scenario.findControllerLeader("node-1");
+                String node = round % 2 == 0 ? scenario.getDataNodesExcept(leader)[0] : leader;
+                scenario.injectFault(new Fault.SlowDisk(round % 4 < 2 ? 10_000 : 400), node);
+                scenario.waitUntilOutOfSync(node, scenario.getDataNodesExcept(node)[0]);
+                scenario.waitForWrites();
+                scenario.injectFault(new Fault.None(), node);
+                scenario.cluster.waitForGreen();
+            }
+            scenario.checkPromises();
+        }
+    }
+
+    private static void restartNode(FaultScenario scenario, String node) throws Exception {
+        scenario.waitForWrites();
+        scenario.killNodes(node);
+        scenario.recoverCluster();
+    }
+}

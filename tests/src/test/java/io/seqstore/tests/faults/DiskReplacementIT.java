@@ -1,0 +1,118 @@
+package io.seqstore.tests.faults;
+
+import java.util.List;
+import static io.seqstore.tests.faults.FaultScenario.selectVariants;
+import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+
+import io.seqstore.cli.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that return with an empty disk or with an old image of their disk. */
+class DiskReplacementIT {
+    /** Longer than the interval at which the controller persists each node's durable log position. */
+    private static final long POSITION_REPORT_WAIT_MILLIS = 6_000;
+
+    private static final long CONTROLLER_REJOIN_TIMEOUT_MILLIS = 5_000;
+
+    @Test
+    void rebuildsFromAnyOneCopyAfterAllLosePowerAndTwoDisksAreErased() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            for (String survivor : selectVariants(scenario.cluster.getDataNodeNames())) {
+ String[] erasedNodes = scenario.getDataNodesExcept(survivor);
+                scenario.requestCompaction(erasedNodes[0]);
+                scenario.cluster.waitForGreen();
+                // No node may notice another's earlier exit and remove its copy from the in-sync set.
+                for (LocalNode node : scenario.cluster.getNodes()) {
+                    scenario.blockOneWay(node.name(), scenario.getDataNodesExcept(node.name()));
+                }
+                scenario.cutPower(scenario.getDataNodesExcept());
+                scenario.healNetwork();
+                for (String node : erasedNodes) {
+                    scenario.eraseDisk(node);
+                }
+                scenario.cluster.startNodes(erasedNodes);
+                scenario.assertWritesRefused(FaultScenario.PROMOTION_WAIT_MILLIS);
+                scenario.recoverCluster();
+            }
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    @Test
+    void rebuildsTheControllerAndCopiesOfEachErasedNode() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            for (String node : selectVariants(scenario.cluster.getDataNodeNames())) {
+                    scenario.killNodes(node);
+                    scenario.eraseDisk(node);
+                    scenario.waitForWrites();
+                    scenario.recoverCluster();
+            }
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    /** The image is taken from the running incarnation, which is still in every in-sync set when all nodes stop. */
+    @Test
+    void neverPromotesAnOldImageThatStartsFirst() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                String restoredNode = scenario.findPrimaryNode();
+                String erasedNode = scenario.getDataNodesExcept(restoredNode)[0];
+                Path image = takeImage(scenario, restoredNode);
+                scenario.runWorkload(POSITION_REPORT_WAIT_MILLIS);
+                scenario.cluster.waitForGreen();
+                scenario.killNodes(scenario.getDataNodesExcept());
+                restoreImage(scenario, restoredNode, image);
+                scenario.eraseDisk(erasedNode);
+
+                scenario.cluster.startNodes(restoredNode, erasedNode);
+                scenario.assertWritesRefused(FaultScenario.PROMOTION_WAIT_MILLIS);
+                scenario.recoverCluster();
+            }
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    /** Nodes 1 and 2 form a majority that has seen neither the latest metadata nor the latest writes. */
+    @Test
+    void controllerWithAnOldOrEmptyDiskCatchesUpBeforeItVotes() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            for (boolean oldImage : selectVariants(List.of(true, false))) { Path image = oldImage
+                        ? takeImage(scenario, "node-1")
+                        : Files.createTempDirectory(scenario.cluster.getDirectory(), "empty");
+                scenario.recoverCluster();
+                scenario.killNodes("node-2");
+                scenario.waitForWrites();
+                scenario.runWorkload(1_000);
+                scenario.isolateNode("node-3");
+                scenario.killNodes("node-1");
+                restoreImage(scenario, "node-1", image);
+
+                scenario.cluster.startNodes("node-1", "node-2");
+                scenario.assertWritesRefused(CONTROLLER_REJOIN_TIMEOUT_MILLIS + FaultScenario.PROMOTION_WAIT_MILLIS);
+                scenario.recoverCluster();
+            }
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    private static Path takeImage(FaultScenario scenario, String name) throws Exception {
+        LocalNode node = scenario.cluster.getNode(name);
+        Path image = node.directory().resolve("image");
+        scenario.pauseNode(name);
+        scenario.runWorkload(100);
+        FileUtils.copyDirectory(node.getDataDirectory().toFile(), image.toFile());
+        scenario.resumeNode(name);
+        return image;
+    }
+
+    private static void restoreImage(FaultScenario scenario, String name, Path image) throws IOException {
+        scenario.eraseDisk(name);
+        scenario.logStep("restore the old image of " + name);
+        Files.move(image, scenario.cluster.getNode(name).getDataDirectory());
+    }
+}

@@ -1,0 +1,50 @@
+package io.seqstore.tests.faults;
+
+import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.injection.Fault;
+import org.junit.jupiter.api.Test;
+
+/** Crashes that discard writes which were not fsynced. */
+class PowerLossIT {
+    /** A slow fsync widens the time in which an early acknowledgment or checkpoint would be lost. */
+    @Test
+    void keepsAcknowledgedWritesAndCheckpointsWhenAllNodesLosePower() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            String[] nodes = scenario.getDataNodesExcept();
+            for (int round = 0; round < 2 * ROUND_COUNT; round++) {
+                scenario.injectFault(new Fault.SlowDisk(round % 2 == 0 ? 150 : 0), nodes);
+                scenario.runWorkload(1_500);
+                scenario.cutPower(nodes);
+                scenario.recoverCluster();
+                scenario.requestCompaction(nodes[0]);
+            }
+            scenario.checkPromises();
+        }
+    }
+
+    @Test
+    void refusesWritesBelowTheMinimumAndNeverPromotesTheStalestCopy() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                String primary = scenario.findPrimaryNode();
+                String[] replicas = scenario.getDataNodesExcept(primary);
+                scenario.isolateNode(replicas[0]);
+                scenario.waitUntilOutOfSync(replicas[0], primary);
+                scenario.waitForWrites();
+                scenario.isolateNode(replicas[1]);
+                scenario.assertWritesRefused(4_000);
+
+                scenario.cutPower(primary, replicas[1]);
+                scenario.healNetwork();
+                scenario.sendExtraReads(replicas[0]);
+                scenario.assertWritesRefused(FaultScenario.PROMOTION_WAIT_MILLIS);
+                assertThat(scenario.getTableRows(replicas[0], "shards", "state"))
+                        .noneMatch(copy -> copy.path("state").asText().equals("STARTED"));
+                scenario.recoverCluster();
+            }
+            scenario.checkPromises();
+        }
+    }
+}

@@ -1,10 +1,10 @@
 package io.seqstore.tests.history;
 
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a history file. */
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Refresh.class),
     @JsonSubTypes.Type(Event.FeedPage.class),
     @JsonSubTypes.Type(Event.FinalCopy.class),
-    @JsonSubTypes.Type(Event.Assignment.class), @JsonSubTypes.Type(Event.Recovery.class),
+    @JsonSubTypes.Type(Event.Assignment.class),
+    @JsonSubTypes.Type(Event.Recovery.class),
     @JsonSubTypes.Type(Event.InvalidResponse.class),
     @JsonSubTypes.Type(Event.Note.class)
 })
@@ -28,10 +29,15 @@ public sealed interface Event {
     record Call(long startNanos, long endNanos, String target) {}
 
     /** The first event. The log index is append-only; the register index holds {@code keyCount} documents. */
-    record Header(String logIndex, String registerIndex, int shardCount, int keyCount, long startEpochMillis)
+    record Header(
+            String logIndex,
+            String registerIndex,
+            int shardCount,
+            int replicaCount,
+            int keyCount,
+            long startEpochMillis)
             implements Event {
         public static final long REFRESH_INTERVAL_NANOS = 1_000_000_000L;
-public static final int COPY_COUNT = 3;
     }
 
     /** {@code expectedVersion} is the condition of a compare-and-set; {@code result} was written or read. */

@@ -32,7 +32,7 @@ final class CopyLocations {
         if (copies.status() != 200) {
             return;
         }
-for (Event.Assignment assignment : Queries.parseAssignments(copies.body())) {
+        for (Event.Assignment assignment : Queries.parseAssignments(copies.body())) {
             if (recordedEvents.add(assignment)) {
                 recorder.recordEvent(assignment);
                 getNodes(assignment.index(), assignment.shard()).addAllAbsent(assignment.nodes());

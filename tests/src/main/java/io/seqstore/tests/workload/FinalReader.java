@@ -27,7 +27,8 @@ public final class FinalReader {
     /** Later than every recorded time, which may come from another process. */
     private static final long FINAL_TIME_NANOS = Long.MAX_VALUE / 2;
 
-    private static final int MAX_GETS_PER_COPY = 1_000; private static final int IDS_PER_REQUEST = 100;
+    private static final int MAX_GETS_PER_COPY = 1_000;
+    private static final int IDS_PER_REQUEST = 100;
     private static final int CONCURRENT_COPY_COUNT = 8;
 
     private final List<String> urls;
@@ -152,7 +153,10 @@ public final class FinalReader {
     }
 
     private List<JsonNode> getDocuments(Event.FeedPage copy, List<String> ids) {
-        return ids.stream().gather(Gatherers.windowFixed(IDS_PER_REQUEST)).flatMap(window -> sendMultiGet(copy, window).stream()).toList();
+        return ids.stream()
+                .gather(Gatherers.windowFixed(IDS_PER_REQUEST))
+                .flatMap(window -> sendMultiGet(copy, window).stream())
+                .toList();
     }
 
     private List<JsonNode> sendMultiGet(Event.FeedPage copy, List<String> ids) {

@@ -1,6 +1,5 @@
 package io.seqstore.tests.workload;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Outcome;
 import io.seqstore.tests.history.Version;
@@ -54,22 +53,12 @@ final class LogClient {
         Exchange exchange = recorder.sendRequest(client, "POST", "/" + index + "/_bulk", body);
         List<Outcome> outcomes = new ArrayList<>();
         List<Version> versions = new ArrayList<>();
-        if (exchange.status() == 200) {
-            for (int itemIndex = 0; itemIndex < size; itemIndex++) {
-                JsonNode item = exchange.body()
-                        .required("items")
-                        .required(itemIndex)
-                        .elements()
-                        .next();
-                outcomes.add(recorder.classifyResponse(
-                        exchange.call(), item.required("status").asInt(), item));
-                if (outcomes.getLast().isAcknowledged()) {
-                    versions.add(Documents.parseVersion(item, firstValue + itemIndex, firstValue + itemIndex));
-                }
+        for (int itemIndex = 0; itemIndex < size; itemIndex++) {
+            Exchange item = exchange.getBulkItem(itemIndex);
+            outcomes.add(recorder.classifyResponse(item));
+            if (outcomes.getLast().isAcknowledged()) {
+                versions.add(Documents.parseVersion(item.body(), firstValue + itemIndex, firstValue + itemIndex));
             }
-        } else {
-            outcomes.addAll(Collections.nCopies(
-                    size, recorder.classifyResponse(exchange.call(), exchange.status(), exchange.body())));
         }
         Event.Bulk bulk = new Event.Bulk(exchange.call(), firstValue, outcomes, versions);
         recorder.recordEvent(bulk);
@@ -89,8 +78,7 @@ final class LogClient {
         Version expected = sampledVersions.get(random.nextBoolean() ? sampleCount - 1 : random.nextInt(sampleCount));
         Exchange exchange = recorder.sendRequest(
                 client, "GET", locations.formatPinnedGetPath(index, expected.id(), client, preferLocal), null);
-        boolean answered = recorder.classifyResponse(exchange.call(), exchange.status(), exchange.body())
-                .isAnswer();
+        boolean answered = recorder.classifyResponse(exchange).isAnswer();
         if (answered) {
             recorder.recordEvent(
                     new Event.LogGet(exchange.call(), expected, Documents.parseGetResult(exchange.body())));

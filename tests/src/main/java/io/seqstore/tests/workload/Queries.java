@@ -1,17 +1,16 @@
 package io.seqstore.tests.workload;
 
-import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.history.Event;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /** The read requests that both the running workload and the final read send, and their responses. */
 final class Queries {
     static final String REGISTER_SEARCH = "{\"size\":10000,\"version\":true,\"seq_no_primary_term\":true}";
-
 
     /** Each of these matches every log document, through a different part of the search index. */
     private static final List<String> UNIVERSAL_FILTERS = List.of(
@@ -84,10 +83,13 @@ final class Queries {
         Map<Map.Entry<String, Integer>, Set<String>> nodesByShard = copies.valueStream()
                 .filter(copy -> copy.hasNonNull("node"))
                 .collect(Collectors.groupingBy(
-                        copy -> Map.entry(copy.required("index").asText(), copy.required("shard").asInt()),
+                        copy -> Map.entry(
+                                copy.required("index").asText(),
+                                copy.required("shard").asInt()),
                         Collectors.mapping(copy -> copy.path("node").asText(), Collectors.toSet())));
         return nodesByShard.entrySet().stream()
-                .map(entry -> new Event.Assignment(entry.getKey().getKey(), entry.getKey().getValue(), entry.getValue()))
+                .map(entry -> new Event.Assignment(
+                        entry.getKey().getKey(), entry.getKey().getValue(), entry.getValue()))
                 .toList();
     }
 

@@ -28,7 +28,17 @@ final class Recorder implements AutoCloseable {
     private final AtomicLong nextValue = new AtomicLong();
     private final Set<String> notedErrors = ConcurrentHashMap.newKeySet();
 
-    record Exchange(Event.Call call, int status, JsonNode body) {}
+    record Exchange(Event.Call call, int status, JsonNode body) {
+        /** Returns the item's own result, or the failure of the whole bulk. */
+        Exchange getBulkItem(int itemIndex) {
+            if (status != 200) {
+                return this;
+            }
+            JsonNode item =
+                    body.required("items").required(itemIndex).elements().next();
+            return new Exchange(call, item.required("status").asInt(), item);
+        }
+    }
 
     Recorder(Path historyFile, Event.Header header) throws IOException {
         this.header = header;
@@ -65,7 +75,9 @@ final class Recorder implements AutoCloseable {
     }
 
     /** Classifies a response to a document request, or one item of a bulk response. */
-    Outcome classifyResponse(Event.Call call, int status, JsonNode body) {
+    Outcome classifyResponse(Exchange exchange) {
+        int status = exchange.status;
+        JsonNode body = exchange.body;
         String errorType = body.path("error").path("type").asText();
         if (status == 200 || status == 201) {
             return switch (body.path("result").asText()) {
@@ -81,7 +93,7 @@ final class Recorder implements AutoCloseable {
         if (status == 404 && (errorType.isEmpty() || errorType.equals("document_missing_exception"))) {
             return Outcome.NOT_FOUND;
         }
-        recordFailure(new Exchange(call, status, body));
+        recordFailure(exchange);
         return status == 429 || status == NOT_SENT ? Outcome.REJECTED : Outcome.UNKNOWN;
     }
 

@@ -6,9 +6,14 @@ import io.seqstore.tests.history.Outcome;
 import io.seqstore.tests.history.Version;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.workload.Recorder.Exchange;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes a few contended documents. Each method sends one request and returns whether it was answered. */
 final class RegisterClient {
@@ -23,11 +28,29 @@ final class RegisterClient {
         Action.DELETE
     };
 
+    private static final int BULK_SIZE = 5;
+
     private final Recorder recorder;
     private final CopyLocations locations;
     private final Progress progress;
     private final String index;
     private final Map<String, Version> lastSeenVersions = new ConcurrentHashMap<>();
+
+    private record Write(
+            String key, Action action, long value, @Nullable Version expected) {
+        String formatBody() {
+            return action == Action.UPDATE ? "{\"doc\":{\"value\":" + value + "}}" : Documents.formatSource(value, 0);
+        }
+
+        String formatBulkItem() {
+            String name = expected == null ? action.name().toLowerCase(Locale.ROOT) : "index";
+            String condition = expected == null
+                    ? ""
+                    : ",\"if_seq_no\":" + expected.seqNo() + ",\"if_primary_term\":" + expected.term();
+            return "{\"" + name + "\":{\"_id\":\"" + key + "\"" + condition + "}}\n"
+                    + (action == Action.DELETE ? "" : formatBody() + "\n");
+        }
+    }
 
     RegisterClient(Recorder recorder, CopyLocations locations, Progress progress) {
         this.recorder = recorder;
@@ -36,39 +59,66 @@ final class RegisterClient {
         this.index = recorder.getHeader().registerIndex();
     }
 
+    /** Sends one write, or a bulk of several, in which a key may repeat. */
     boolean writeRegister(JsonClient client) {
+        if (ThreadLocalRandom.current().nextInt(5) == 0) {
+            return writeBulk(client);
+        }
+        Write write = selectWrite();
+        Version expected = write.expected;
+        String path = "/" + index + "/_doc/" + write.key
+                + (expected == null ? "" : "?if_seq_no=" + expected.seqNo() + "&if_primary_term=" + expected.term());
+        return recordWrite(
+                write,
+                switch (write.action) {
+                    case DELETE -> recorder.sendRequest(client, "DELETE", path, null);
+                    case CREATE -> recorder.sendRequest(client, "PUT", path + "?op_type=create", write.formatBody());
+                    case UPDATE ->
+                        recorder.sendRequest(client, "POST", "/" + index + "/_update/" + write.key, write.formatBody());
+                    default -> recorder.sendRequest(client, "PUT", path, write.formatBody());
+                });
+    }
+
+    private boolean writeBulk(JsonClient client) {
+        List<Write> writes = Stream.generate(this::selectWrite).limit(BULK_SIZE).toList();
+        String body = writes.stream().map(Write::formatBulkItem).collect(Collectors.joining());
+        Exchange exchange = recorder.sendRequest(client, "POST", "/" + index + "/_bulk", body);
+        for (int itemIndex = 0; itemIndex < writes.size(); itemIndex++) {
+            recordWrite(writes.get(itemIndex), exchange.getBulkItem(itemIndex));
+        }
+        return exchange.status() == 200;
+    }
+
+    private Write selectWrite() {
         String key = selectKey();
         Action action = WRITE_MIX[ThreadLocalRandom.current().nextInt(WRITE_MIX.length)];
         Version expected = action == Action.COMPARE_AND_SET ? lastSeenVersions.get(key) : null;
         if (action == Action.COMPARE_AND_SET && expected == null) {
             action = Action.INDEX;
         }
-        long value = action == Action.DELETE ? Version.TOMBSTONE : recorder.reserveValues(1);
-        String source = Documents.formatSource(value, 0);
-        String path = "/" + index + "/_doc/" + key
-                + (expected == null ? "" : "?if_seq_no=" + expected.seqNo() + "&if_primary_term=" + expected.term());
-        Exchange exchange = switch (action) {
-            case DELETE -> recorder.sendRequest(client, "DELETE", path, null);
-            case CREATE -> recorder.sendRequest(client, "PUT", path + "?op_type=create", source);
-            case UPDATE ->
-                recorder.sendRequest(
-                        client, "POST", "/" + index + "/_update/" + key, "{\"doc\":{\"value\":" + value + "}}");
-            default -> recorder.sendRequest(client, "PUT", path, source);
-        };
-        Outcome outcome = recorder.classifyResponse(exchange.call(), exchange.status(), exchange.body());
+        return new Write(
+                key, action, action == Action.DELETE ? Version.TOMBSTONE : recorder.reserveValues(1), expected);
+    }
+
+    private boolean recordWrite(Write write, Exchange exchange) {
+        Outcome outcome = recorder.classifyResponse(exchange);
         Version result = outcome.isAcknowledged()
-                ? Documents.parseVersion(exchange.body(), value, action == Action.UPDATE ? Version.UNKNOWN : value)
+                ? Documents.parseVersion(
+                        exchange.body(), write.value, write.action == Action.UPDATE ? Version.UNKNOWN : write.value)
                 : null;
         progress.reportAttempt(
-                "write to register shard " + locations.getShardNumber(key), exchange.call(), outcome.isAcknowledged());
-        return recordRequest(new Event.RegisterRequest(exchange.call(), key, action, value, expected, outcome, result));
+                "write to register shard " + locations.getShardNumber(write.key),
+                exchange.call(),
+                outcome.isAcknowledged());
+        return recordRequest(new Event.RegisterRequest(
+                exchange.call(), write.key, write.action, write.value, write.expected, outcome, result));
     }
 
     boolean readRegister(JsonClient client, boolean preferLocal) {
         String key = selectKey();
         Exchange exchange = recorder.sendRequest(
                 client, "GET", locations.formatPinnedGetPath(index, key, client, preferLocal), null);
-        Outcome outcome = recorder.classifyResponse(exchange.call(), exchange.status(), exchange.body());
+        Outcome outcome = recorder.classifyResponse(exchange);
         Version result = outcome.isAnswer() ? Documents.parseGetResult(exchange.body()) : null;
         return recordRequest(
                 new Event.RegisterRequest(exchange.call(), key, Action.GET, Version.UNKNOWN, null, outcome, result));

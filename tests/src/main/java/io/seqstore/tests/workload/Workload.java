@@ -42,6 +42,7 @@ public final class Workload implements AutoCloseable {
                 options.indexPrefix + "-logs",
                 options.indexPrefix + "-registers",
                 options.shardCount,
+                options.replicaCount,
                 options.keyCount,
                 System.currentTimeMillis());
         recorder = new Recorder(historyFile, header);
@@ -60,10 +61,10 @@ public final class Workload implements AutoCloseable {
 
     private static void createIndex(JsonClient client, String index, WorkloadOptions options) {
         client.put("/" + index, """
-                {"settings":{"index.number_of_shards":%d,"index.number_of_replicas":2,
+                {"settings":{"index.number_of_shards":%d,"index.number_of_replicas":%d,
                              "index.refresh_interval":"1s","index.history.retention_period":"%s"},
                  "mappings":{"properties":{"value":{"type":"long"},"bulk":{"type":"long"},"message":{"type":"text"}}}}
-                """.formatted(options.shardCount, options.retentionPeriod))
+                """.formatted(options.shardCount, options.replicaCount, options.retentionPeriod))
                 .requireSuccess();
         Polling.waitUntil(
                 index + " is green",

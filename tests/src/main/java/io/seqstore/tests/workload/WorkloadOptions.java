@@ -13,6 +13,9 @@ public final class WorkloadOptions {
     @Option(names = "--shards", description = "Shards per index.")
     public int shardCount = 2;
 
+    @Option(names = "--replicas", description = "Replicas per shard.")
+    public int replicaCount = 2;
+
     @Option(names = "--retention-period", description = "index.history.retention_period of both indices.")
     public String retentionPeriod = "12h";
 

@@ -1,6 +1,5 @@
 package io.seqstore.tests.checker;
 
-import java.util.Set;
 import static io.seqstore.tests.history.Version.TOMBSTONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.seqstore.tests.history.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +27,7 @@ class HistoryCheckerTest {
     private static final Version LOG = new Version("log-100", 0, 1, 1, 100, 100);
     private static final Version NEXT_LOG = new Version("log-101", 1, 1, 1, 101, 101);
 
-    private final List<Event> events = new ArrayList<>(List.of(new Event.Header(LOGS, REGISTERS, 1, 1, 0)));
+    private final List<Event> events = new ArrayList<>(List.of(new Event.Header(LOGS, REGISTERS, 1, 2, 1, 0)));
     private final List<Version> storedLogs = new ArrayList<>(List.of(LOG));
     private final List<Version> storedRegisters = new ArrayList<>(List.of(FIRST, SECOND));
     private long oldestRegisterSeqNo;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Overlapping faults drawn from {@code -Dfaults.seed}, on five nodes of which three are controllers. */
 class CombinedFaultIT {
-    private final Random random = new Random(Long.getLong("faults.seed", 1));
+    private final Random random = new Random(FaultScenario.SEED);
     private final List<String> pausedNodes = new ArrayList<>();
 
     @Test
@@ -22,7 +22,8 @@ class CombinedFaultIT {
         options.clientGroupCount = 5;
         options.bulkWriterCount = 5;
         options.maxBulkSize = 40;
-        try (FaultScenario scenario = FaultScenario.start(TestCluster.builder(5).withSetting("storage.wal.size", "1mb"), options)) {
+        try (FaultScenario scenario =
+                FaultScenario.start(TestCluster.builder(5).withSetting("storage.wal.size", "1mb"), options)) {
             for (int round = 0; round < 4 * ROUND_COUNT; round++) {
                 for (int faultCount = 2 + random.nextInt(3); faultCount > 0; faultCount--) {
                     injectRandomFault(scenario);

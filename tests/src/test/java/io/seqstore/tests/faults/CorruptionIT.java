@@ -1,13 +1,11 @@
 package io.seqstore.tests.faults;
 
-import java.util.stream.Stream;
-import static io.seqstore.tests.faults.FaultScenario.selectVariants;
-import java.util.Comparator;
 import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.LOGS;
 import static io.seqstore.tests.faults.FaultScenario.REGISTERS;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+import static io.seqstore.tests.faults.FaultScenario.selectVariants;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,11 +16,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
@@ -35,10 +34,19 @@ class CorruptionIT {
         try (FaultScenario scenario = FaultScenario.start()) {
             LocalNode node = scenario.cluster.getNode("node-3");
             scenario.compactHistoryPast(0, node.name());
-            List<String> fileTypes = retryUntilSuccess("the files are listed", () -> listFiles(node, type -> !type.endsWith(".tmp"))).stream().map(file -> getFileType(node, file)).distinct().sorted(Comparator.reverseOrder()).toList();
+            List<String> fileTypes =
+                    retryUntilSuccess("the files are listed", () -> listFiles(node, type -> !type.endsWith(".tmp")))
+                            .stream()
+                            .map(file -> getFileType(node, file))
+                            .distinct()
+                            .sorted(Comparator.reverseOrder())
+                            .toList();
             assertThat(fileTypes).contains(LOG_FILE_TYPE).hasSizeGreaterThan(6);
-            List<String> otherTypes = fileTypes.stream().filter(type -> !type.equals(LOG_FILE_TYPE)).toList();
-            for (String fileType : selectVariants(Stream.concat(Stream.of(LOG_FILE_TYPE), otherTypes.stream()).toList())) {
+            List<String> otherTypes = fileTypes.stream()
+                    .filter(type -> !type.equals(LOG_FILE_TYPE))
+                    .toList();
+            for (String fileType : selectVariants(
+                    Stream.concat(Stream.of(LOG_FILE_TYPE), otherTypes.stream()).toList())) {
                 waitUntil("a file of type " + fileType + " exists", () -> {
                     scenario.requestCompaction(node.name());
                     return !listFiles(node, fileType::equals).isEmpty();
@@ -62,8 +70,12 @@ class CorruptionIT {
                 scenario.compactHistoryPast(0, primary);
                 scenario.killNodes(target);
                 scenario.eraseDisk(target);
-                scenario.pauseNode(primary); for (Path file : listFiles(scenario.cluster.getNode(primary), type -> type.endsWith(".seg"))) {
-                    flipByte(scenario, file); } scenario.resumeNode(primary); scenario.recoverCluster();
+                scenario.pauseNode(primary);
+                for (Path file : listFiles(scenario.cluster.getNode(primary), type -> type.endsWith(".seg"))) {
+                    flipByte(scenario, file);
+                }
+                scenario.resumeNode(primary);
+                scenario.recoverCluster();
                 waitUntilCopiesAgree(scenario);
             }
             scenario.checkPromisesAllowingFileCopy();
@@ -74,7 +86,9 @@ class CorruptionIT {
     void scrubRebuildsACopyThatNobodyReads() throws Exception {
         TestCluster.Builder builder = TestCluster.builder(3).withSetting("storage.scrub.interval", "1s");
         try (FaultScenario scenario = FaultScenario.start(builder, new WorkloadOptions())) {
-            scenario.runWorkload(1_000); scenario.compactHistoryPast(0, "node-1"); scenario.stopWorkload();
+            scenario.runWorkload(1_000);
+            scenario.compactHistoryPast(0, "node-1");
+            scenario.stopWorkload();
             Path file = listFiles(scenario.cluster.getNode("node-1"), type -> type.endsWith(".seg"))
                     .getFirst();
             Supplier<List<JsonNode>> recoveries = () ->

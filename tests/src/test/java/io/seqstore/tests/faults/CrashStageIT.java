@@ -1,12 +1,12 @@
 package io.seqstore.tests.faults;
 
-import static io.seqstore.tests.faults.FaultScenario.selectVariants;
-import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.workload.WorkloadOptions;
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+import static io.seqstore.tests.faults.FaultScenario.selectVariants;
 
+import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.workload.WorkloadOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,7 +25,9 @@ class CrashStageIT {
             "reconciliation.finished",
             "promotion.reconciled");
     private static final List<String> CATCH_UP_STAGES = List.of(
-            "reconciliation.rolled_back", "catch_up.range_read", "catch_up.joined_live_stream",
+            "reconciliation.rolled_back",
+            "catch_up.range_read",
+            "catch_up.joined_live_stream",
             "catch_up.admission_started",
             "catch_up.admission_requested");
     private static final List<String> FILE_COPY_STAGES = List.of(
@@ -103,7 +105,9 @@ class CrashStageIT {
 
     @Test
     void reopensWithoutAFileCopyAfterACrashAtEachFlushAndCompactionStage() throws Exception {
-        try (FaultScenario scenario = FaultScenario.start(TestCluster.builder(3).withSetting("storage.wal.size", "1mb"), new WorkloadOptions())) { Random random = new Random(1);
+        try (FaultScenario scenario = FaultScenario.start(
+                TestCluster.builder(3).withSetting("storage.wal.size", "1mb"), new WorkloadOptions())) {
+            Random random = new Random(FaultScenario.SEED);
             List<Fault> faults = new ArrayList<>();
             selectVariants(STORAGE_STAGES).forEach(stage -> faults.add(new Fault.PowerLossAtStage(stage)));
             for (int index = 0; index < 2 * ROUND_COUNT; index++) {
@@ -137,5 +141,4 @@ class CrashStageIT {
         }
         return crashedNodes.get().getFirst();
     }
-
 }

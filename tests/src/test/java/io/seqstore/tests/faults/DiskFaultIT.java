@@ -1,5 +1,6 @@
 package io.seqstore.tests.faults;
 
+import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
 
 import io.seqstore.tests.injection.Fault;
@@ -31,6 +32,21 @@ class DiskFaultIT {
                 restartNode(scenario, primary);
             }
             scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    @Test
+    void failsOverAfterAFailedFsyncOfTheControllerLeadersLog() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                String leader = scenario.findControllerLeader("node-1");
+                long previousCount = scenario.countTriggeredFaults(leader);
+                scenario.injectFault(new Fault.FailedFsync(".*/log_inprogress.*"), leader);
+                scenario.killNodes(scenario.findPrimaryNode());
+                waitUntil("the fsync fails", () -> scenario.countTriggeredFaults(leader) > previousCount);
+                restartNode(scenario, leader);
+            }
+            scenario.checkPromises();
         }
     }
 

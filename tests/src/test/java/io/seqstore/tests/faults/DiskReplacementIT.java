@@ -1,13 +1,13 @@
 package io.seqstore.tests.faults;
 
-import java.util.List;
-import static io.seqstore.tests.faults.FaultScenario.selectVariants;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+import static io.seqstore.tests.faults.FaultScenario.selectVariants;
 
 import io.seqstore.cli.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
@@ -22,15 +22,10 @@ class DiskReplacementIT {
     void rebuildsFromAnyOneCopyAfterAllLosePowerAndTwoDisksAreErased() throws Exception {
         try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
             for (String survivor : selectVariants(scenario.cluster.getDataNodeNames())) {
- String[] erasedNodes = scenario.getDataNodesExcept(survivor);
+                String[] erasedNodes = scenario.getDataNodesExcept(survivor);
                 scenario.requestCompaction(erasedNodes[0]);
                 scenario.cluster.waitForGreen();
-                // No node may notice another's earlier exit and remove its copy from the in-sync set.
-                for (LocalNode node : scenario.cluster.getNodes()) {
-                    scenario.blockOneWay(node.name(), scenario.getDataNodesExcept(node.name()));
-                }
-                scenario.cutPower(scenario.getDataNodesExcept());
-                scenario.healNetwork();
+                cutPowerOfAllDataNodes(scenario);
                 for (String node : erasedNodes) {
                     scenario.eraseDisk(node);
                 }
@@ -46,10 +41,10 @@ class DiskReplacementIT {
     void rebuildsTheControllerAndCopiesOfEachErasedNode() throws Exception {
         try (FaultScenario scenario = FaultScenario.start()) {
             for (String node : selectVariants(scenario.cluster.getDataNodeNames())) {
-                    scenario.killNodes(node);
-                    scenario.eraseDisk(node);
-                    scenario.waitForWrites();
-                    scenario.recoverCluster();
+                scenario.killNodes(node);
+                scenario.eraseDisk(node);
+                scenario.waitForWrites();
+                scenario.recoverCluster();
             }
             scenario.checkPromisesAllowingFileCopy();
         }
@@ -65,7 +60,7 @@ class DiskReplacementIT {
                 Path image = takeImage(scenario, restoredNode);
                 scenario.runWorkload(POSITION_REPORT_WAIT_MILLIS);
                 scenario.cluster.waitForGreen();
-                scenario.killNodes(scenario.getDataNodesExcept());
+                cutPowerOfAllDataNodes(scenario);
                 restoreImage(scenario, restoredNode, image);
                 scenario.eraseDisk(erasedNode);
 
@@ -77,11 +72,33 @@ class DiskReplacementIT {
         }
     }
 
+    /** The outage follows the restart at once, before a heartbeat has reported the new log position. */
+    @Test
+    void neverPromotesAnImageFromBeforeTheLastRestart() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                scenario.stopNode("node-3");
+                Path image = copyDataDirectory(scenario.cluster.getNode("node-3"));
+                scenario.recoverCluster();
+                scenario.waitForWrites();
+                cutPowerOfAllDataNodes(scenario);
+                restoreImage(scenario, "node-3", image);
+
+                scenario.cluster.startNodes("node-3");
+                scenario.assertWritesRefused(FaultScenario.PROMOTION_WAIT_MILLIS);
+                scenario.sendExtraReads("node-3");
+                scenario.recoverCluster();
+            }
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
     /** Nodes 1 and 2 form a majority that has seen neither the latest metadata nor the latest writes. */
     @Test
     void controllerWithAnOldOrEmptyDiskCatchesUpBeforeItVotes() throws Exception {
         try (FaultScenario scenario = FaultScenario.start()) {
-            for (boolean oldImage : selectVariants(List.of(true, false))) { Path image = oldImage
+            for (boolean oldImage : selectVariants(List.of(true, false))) {
+                Path image = oldImage
                         ? takeImage(scenario, "node-1")
                         : Files.createTempDirectory(scenario.cluster.getDirectory(), "empty");
                 scenario.recoverCluster();
@@ -100,13 +117,26 @@ class DiskReplacementIT {
         }
     }
 
+    private static void cutPowerOfAllDataNodes(FaultScenario scenario) throws IOException {
+        // No node may notice another's earlier exit and remove its copy from the in-sync set.
+        for (LocalNode node : scenario.cluster.getNodes()) {
+            scenario.blockOneWay(node.name(), scenario.getDataNodesExcept(node.name()));
+        }
+        scenario.cutPower(scenario.getDataNodesExcept());
+        scenario.healNetwork();
+    }
+
     private static Path takeImage(FaultScenario scenario, String name) throws Exception {
-        LocalNode node = scenario.cluster.getNode(name);
-        Path image = node.directory().resolve("image");
         scenario.pauseNode(name);
         scenario.runWorkload(100);
-        FileUtils.copyDirectory(node.getDataDirectory().toFile(), image.toFile());
+        Path image = copyDataDirectory(scenario.cluster.getNode(name));
         scenario.resumeNode(name);
+        return image;
+    }
+
+    private static Path copyDataDirectory(LocalNode node) throws IOException {
+        Path image = node.directory().resolve("image");
+        FileUtils.copyDirectory(node.getDataDirectory().toFile(), image.toFile());
         return image;
     }
 

@@ -1,6 +1,5 @@
 package io.seqstore.tests.faults;
 
-import java.util.stream.IntStream;
 import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
@@ -41,6 +41,8 @@ final class FaultScenario implements AutoCloseable {
 
     /** {@code -Dfaults.rounds=N} runs every variant of each test's fault N times. */
     static final int ROUND_COUNT = Integer.getInteger("faults.rounds", 1);
+
+    static final long SEED = Long.getLong("faults.seed", 1);
 
     /** Longer than the controller waits for absent in-sync copies before it promotes a restarted one. */
     static final long PROMOTION_WAIT_MILLIS = 8_000;
@@ -192,13 +194,15 @@ final class FaultScenario implements AutoCloseable {
         }
     }
 
-    long getMaxRegisterSeqNo(String observer) { return getTableRows(observer, "shards/" + REGISTERS, "shard,seq_no.max").stream()
-                    .filter(row -> row.path("shard").asInt() == 0)
-                    .mapToLong(row -> row.path("seq_no.max").asLong())
-                    .max()
-                    .orElseThrow();}
+    long getMaxRegisterSeqNo(String observer) {
+        return getTableRows(observer, "shards/" + REGISTERS, "shard,seq_no.max").stream()
+                .filter(row -> row.path("shard").asInt() == 0)
+                .mapToLong(row -> row.path("seq_no.max").asLong())
+                .max()
+                .orElseThrow();
+    }
 
-/** Compacts until the node's copy of the first register shard can no longer replay from {@code seqNo}. */
+    /** Compacts until the node's copy of the first register shard can no longer replay from {@code seqNo}. */
     void compactHistoryPast(long seqNo, String name) {
         String path = "/" + REGISTERS + "/_operations?shard=0&size=1&from_seq_no=" + seqNo + "&preference=_only_nodes:"
                 + name;

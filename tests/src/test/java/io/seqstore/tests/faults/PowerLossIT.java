@@ -3,7 +3,10 @@ package io.seqstore.tests.faults;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.workload.WorkloadOptions;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Crashes that discard writes which were not fsynced. */
@@ -19,6 +22,29 @@ class PowerLossIT {
                 scenario.cutPower(nodes);
                 scenario.recoverCluster();
                 scenario.requestCompaction(nodes[0]);
+            }
+            scenario.checkPromises();
+        }
+    }
+
+    /** With no other copy to repair it, every mistake of crash recovery shows. */
+    @Test
+    void singleNodeSurvivesPowerLossesDuringFlushesAndDuringRecovery() throws Exception {
+        WorkloadOptions options = new WorkloadOptions();
+        options.replicaCount = 0;
+        Random random = new Random(FaultScenario.SEED);
+        try (FaultScenario scenario =
+                FaultScenario.start(TestCluster.builder(1).withSetting("storage.wal.size", "1mb"), options)) {
+            for (int round = 0; round < 3 * ROUND_COUNT; round++) {
+                scenario.triggerFault(
+                        new Fault.PowerLossAtFsync(".*", random.nextInt(300)),
+                        "node-1",
+                        () -> scenario.requestCompaction("node-1"));
+                scenario.waitForExit("node-1");
+                scenario.injectFault(new Fault.PowerLossAtFsync(".*", random.nextInt(30)), "node-1");
+                scenario.launchNodes("node-1");
+                scenario.waitForExit("node-1");
+                scenario.recoverCluster();
             }
             scenario.checkPromises();
         }

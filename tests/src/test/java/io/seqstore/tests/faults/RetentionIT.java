@@ -81,7 +81,7 @@ class RetentionIT {
             scenario.killNodes(absentNode);
             scenario.waitForWrites();
             String primary = scenario.findPrimaryNode();
-            
+
             scenario.compactHistoryPast(scenario.getMaxRegisterSeqNo(primary), primary);
             scenario.recoverCluster();
 

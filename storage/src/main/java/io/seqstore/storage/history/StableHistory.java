@@ -1,5 +1,6 @@
 package io.seqstore.storage.history;
 
+import java.util.Iterator;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.OperationType;
@@ -60,13 +61,21 @@ public final class StableHistory {
     }
 
     private void addOperations(Batch batch) {
-        int requestStartIndex = 0;
+        List<IdKey> keys = new ArrayList<>(batch.getOperationCount());
+for (int index = 0; index < batch.getOperationCount(); index++) {
+if (!batch.hasGeneratedId(index)) {
+keys.add(IdKey.ofDocument(batch.getId(index)));
+}
+}
+activeTable.prefetchSlots(keys);
+Iterator<IdKey> remainingKeys = keys.iterator();
+int requestStartIndex = 0;
         boolean hasGeneratedId = false;
         for (int index = 0; index < batch.getOperationCount(); index++) {
             if (batch.hasGeneratedId(index)) {
                 hasGeneratedId = true;
             } else {
-                activeTable.putEntry(IdKey.ofDocument(batch.getId(index)), DocumentVersion.of(batch, index));
+                activeTable.putEntry(remainingKeys.next(), DocumentVersion.of(batch, index));
             }
             liveDocumentCount += (batch.getType(index) == OperationType.INDEX ? 1 : 0)
                     - (batch.getPreviousSeqNo(index) >= 0 ? 1 : 0);

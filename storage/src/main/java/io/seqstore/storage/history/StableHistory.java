@@ -1,6 +1,5 @@
 package io.seqstore.storage.history;
 
-import java.util.Iterator;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.OperationType;
@@ -11,6 +10,7 @@ import io.seqstore.storage.idindex.IdTable;
 import io.seqstore.storage.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -62,14 +62,14 @@ public final class StableHistory {
 
     private void addOperations(Batch batch) {
         List<IdKey> keys = new ArrayList<>(batch.getOperationCount());
-for (int index = 0; index < batch.getOperationCount(); index++) {
-if (!batch.hasGeneratedId(index)) {
-keys.add(IdKey.ofDocument(batch.getId(index)));
-}
-}
-activeTable.prefetchSlots(keys);
-Iterator<IdKey> remainingKeys = keys.iterator();
-int requestStartIndex = 0;
+        for (int index = 0; index < batch.getOperationCount(); index++) {
+            if (!batch.hasGeneratedId(index)) {
+                keys.add(IdKey.ofDocument(batch.getId(index)));
+            }
+        }
+        activeTable.prefetchSlots(keys);
+        Iterator<IdKey> remainingKeys = keys.iterator();
+        int requestStartIndex = 0;
         boolean hasGeneratedId = false;
         for (int index = 0; index < batch.getOperationCount(); index++) {
             if (batch.hasGeneratedId(index)) {

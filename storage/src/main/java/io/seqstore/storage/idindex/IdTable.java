@@ -1,37 +1,37 @@
 package io.seqstore.storage.idindex;
 
-import java.util.List;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.io.CopyDirectory;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The entries that are in no run yet: an open-addressing hash table in two flat arrays. Not thread-safe while it changes. */
 public final class IdTable {
     private static final int PREFETCH_COUNT = 64;
 
-private final WireWriter entries = new WireWriter(0);
+    private final WireWriter entries = new WireWriter(0);
 
     /** Each slot is 0, or a sort key in the upper half with the entry's offset plus 1 in the lower half. */
     private long[] slots = new long[8];
 
     private int entryCount;
 
-/** Receives the values that prefetching loads, so that the compiler keeps the loads. */
-@SuppressWarnings("UnusedVariable")
-private long prefetchSink;
+    /** Receives the values that prefetching loads, so that the compiler keeps the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
-/** Loads the slots of {@code keys}. The cache misses of this short loop overlap; those of insertions do not. */
-public void prefetchSlots(List<IdKey> keys) {
-long sum = 0;
-for (IdKey key : keys) {
-sum += slots[key.getSortKey() & (slots.length - 1)];
-}
-prefetchSink = sum;
-}
+    /** Loads the slots of {@code keys}. The cache misses of this short loop overlap; those of insertions do not. */
+    public void prefetchSlots(List<IdKey> keys) {
+        long sum = 0;
+        for (IdKey key : keys) {
+            sum += slots[key.getSortKey() & (slots.length - 1)];
+        }
+        prefetchSink = sum;
+    }
 
     /** Adds an entry, replacing one with the same key. */
     public void putEntry(IdKey key, DocumentVersion value) {
@@ -62,27 +62,28 @@ prefetchSink = sum;
     /** Writes and syncs the entries as a new run. */
     public IdRun writeRun(CopyDirectory directory) throws IOException {
         try (IdRunWriter writer = new IdRunWriter(directory, entryCount)) {
-            long[] sortedSlots = Arrays.stream(slots).filter(value -> value != 0).toArray();
-Arrays.sort(sortedSlots);
-for (int index = 0; index < entryCount; index++) {
-if (index % PREFETCH_COUNT == 0) {
-prefetchEntries(sortedSlots, index);
-}
-writer.appendEntry(IdEntry.readFrom(openEntry(sortedSlots[index])));
-}
+            long[] sortedSlots =
+                    Arrays.stream(slots).filter(value -> value != 0).toArray();
+            Arrays.sort(sortedSlots);
+            for (int index = 0; index < entryCount; index++) {
+                if (index % PREFETCH_COUNT == 0) {
+                    prefetchEntries(sortedSlots, index);
+                }
+                writer.appendEntry(IdEntry.readFrom(openEntry(sortedSlots[index])));
+            }
             return writer.finishRun();
         }
     }
 
     private void prefetchEntries(long[] sortedSlots, int startIndex) {
-long sum = 0;
-for (int index = startIndex; index < Math.min(entryCount, startIndex + PREFETCH_COUNT); index++) {
-sum += entries.getBuffer()[(int) sortedSlots[index]];
-}
-prefetchSink = sum;
-}
+        long sum = 0;
+        for (int index = startIndex; index < Math.min(entryCount, startIndex + PREFETCH_COUNT); index++) {
+            sum += entries.getBuffer()[(int) sortedSlots[index]];
+        }
+        prefetchSink = sum;
+    }
 
-private int findSlot(IdKey key) {
+    private int findSlot(IdKey key) {
         int mask = slots.length - 1;
         for (int index = key.getSortKey() & mask; ; index = (index + 1) & mask) {
             long slot = slots[index];

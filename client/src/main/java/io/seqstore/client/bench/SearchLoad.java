@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +76,9 @@ final class SearchLoad {
                 long documentNumber = visibleDocumentNumber;
                 executor.execute(() -> executeSearch(kind, documentNumber, intendedNanos));
             }
+            // A search on a host that lost power is never answered. The interrupt makes it count as failed.
+            CompletableFuture.delayedExecutor(context.options().requestTimeoutSeconds, TimeUnit.SECONDS)
+                    .execute(executor::shutdownNow);
         }
     }
 
@@ -103,7 +107,7 @@ final class SearchLoad {
             case HISTOGRAM ->
                 "{'size':0,'track_total_hits':true,'aggs':{'result':{'date_histogram':{'field':'@timestamp','fixed_interval':'10m'}}}}";
             case TERMS ->
-                "{'size':0,'track_total_hits':true,'query':{'match':{'log.level':'ERROR'}},'aggs':{'result':{'terms':{'field':'service.name"
+                "{'size':0,'track_total_hits':true,'query':{'match':{'log.level':'ERROR'}},'aggs':{'result':{'terms':{'missing':'none','field':'service.name"
                         + keywordSuffix + "'}}}}";
         };
         return body.replace('\'', '"');

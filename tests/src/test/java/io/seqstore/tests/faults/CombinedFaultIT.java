@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Overlapping faults drawn from {@code -Dfaults.seed}, on five nodes of which three are controllers. */
+/** Overlapping faults drawn from {@code -Dfaults.seed}, on three nodes for an even seed and on five for an odd one. */
 class CombinedFaultIT {
     private final Random random = new Random(FaultScenario.SEED);
     private final List<String> pausedNodes = new ArrayList<>();
@@ -23,7 +23,7 @@ class CombinedFaultIT {
         options.bulkWriterCount = 5;
         options.maxBulkSize = 40;
         try (FaultScenario scenario =
-                FaultScenario.start(TestCluster.builder(5).withSetting("storage.wal.size", "1mb"), options)) {
+                FaultScenario.start(TestCluster.builder(FaultScenario.SEED % 2 == 0 ? 3 : 5).withSetting("storage.wal.size", "1mb"), options)) {
             for (int round = 0; round < 4 * ROUND_COUNT; round++) {
                 for (int faultCount = 2 + random.nextInt(3); faultCount > 0; faultCount--) {
                     injectRandomFault(scenario);
@@ -44,7 +44,7 @@ class CombinedFaultIT {
     private void injectRandomFault(FaultScenario scenario) throws Exception {
         String node = selectNode(scenario.getDataNodesExcept());
         String peer = selectNode(scenario.getDataNodesExcept(node));
-        int choice = random.nextInt(10);
+        int choice = random.nextInt(11);
         if (pausedNodes.remove(node)) {
             scenario.resumeNode(node);
         } else if (!scenario.cluster.isRunning(node)) {
@@ -60,7 +60,8 @@ class CombinedFaultIT {
                 case 6 -> scenario.injectFault(new Fault.SlowDisk(1_500), node);
                 case 7 -> scenario.injectFault(new Fault.MessageLoss(0.1, Integer.MAX_VALUE), node);
                 case 8 -> scenario.requestCompaction(node);
-                default -> {
+                case 9 -> scenario.injectFault(new Fault.ClockJump(random.nextLong(-3_600_000, 3_600_000)), node);
+default -> {
                     scenario.pauseNode(node);
                     pausedNodes.add(node);
                 }

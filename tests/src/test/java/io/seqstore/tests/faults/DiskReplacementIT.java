@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Nodes that return with an empty disk or with an old image of their disk. */
 class DiskReplacementIT {
     /** Longer than the interval at which the controller persists each node's durable log position. */
-    private static final long POSITION_REPORT_WAIT_MILLIS = 6_000;
+    private static final long POSITION_REPORT_WAIT_MILLIS = 3_000;
 
     private static final long CONTROLLER_REJOIN_TIMEOUT_MILLIS = 5_000;
 

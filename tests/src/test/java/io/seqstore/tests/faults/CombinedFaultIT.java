@@ -22,8 +22,9 @@ class CombinedFaultIT {
         options.clientGroupCount = 5;
         options.bulkWriterCount = 5;
         options.maxBulkSize = 40;
-        try (FaultScenario scenario =
-                FaultScenario.start(TestCluster.builder(FaultScenario.SEED % 2 == 0 ? 3 : 5).withSetting("storage.wal.size", "1mb"), options)) {
+        try (FaultScenario scenario = FaultScenario.start(
+                TestCluster.builder(FaultScenario.SEED % 2 == 0 ? 3 : 5).withSetting("storage.wal.size", "1mb"),
+                options)) {
             for (int round = 0; round < 4 * ROUND_COUNT; round++) {
                 for (int faultCount = 2 + random.nextInt(3); faultCount > 0; faultCount--) {
                     injectRandomFault(scenario);
@@ -61,7 +62,7 @@ class CombinedFaultIT {
                 case 7 -> scenario.injectFault(new Fault.MessageLoss(0.1, Integer.MAX_VALUE), node);
                 case 8 -> scenario.requestCompaction(node);
                 case 9 -> scenario.injectFault(new Fault.ClockJump(random.nextLong(-3_600_000, 3_600_000)), node);
-default -> {
+                default -> {
                     scenario.pauseNode(node);
                     pausedNodes.add(node);
                 }

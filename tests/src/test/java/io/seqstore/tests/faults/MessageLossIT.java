@@ -22,7 +22,7 @@ class MessageLossIT {
         options.bulkDelayMillis = 100;
         try (FaultScenario scenario = FaultScenario.start(TestCluster.builder(3), options)) {
             for (int round = 0; round < 10 * ROUND_COUNT; round++) {
-                scenario.triggerFault(new Fault.MessageLoss(1, 1), scenario.cluster.findPrimaryNode(LOGS, 0));
+                scenario.triggerFault(new Fault.BatchLoss(1), scenario.cluster.findPrimaryNode(LOGS, 0));
                 scenario.waitForWrites();
             }
             scenario.checkPromises();
@@ -57,7 +57,7 @@ class MessageLossIT {
             String primary = scenario.cluster.findPrimaryNode("idle", 0);
             JsonClient client = scenario.cluster.getClient(primary);
 
-            scenario.injectFault(new Fault.MessageLoss(1, 2), primary);
+            scenario.injectFault(new Fault.BatchLoss(1), primary);
             long seqNo = client.put("/idle/_doc/last", "{}")
                     .requireSuccess()
                     .path("_seq_no")

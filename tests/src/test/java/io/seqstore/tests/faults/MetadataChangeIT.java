@@ -42,14 +42,15 @@ class MetadataChangeIT {
 
             scenario.killNodes("node-3");
             scenario.recoverCluster();
-            assertThat(minority.get("/deleted").status()).isEqualTo(404);
-            assertThat(minority.get("/recreated/_doc/old?preference=_only_nodes:node-3")
-                            .status())
-                    .isEqualTo(404);
             waitUntil(
                     "node-3 serves the new document",
                     () -> minority.get("/recreated/_doc/new?preference=_only_nodes:node-3")
                             .isSuccessful());
+            assertThat(minority.get("/deleted").status()).isEqualTo(404);
+            assertThat(minority.get("/recreated/_doc/old?preference=_only_nodes:node-3")
+                            .status())
+                    .isEqualTo(404);
+
             scenario.checkPromises();
         }
     }

@@ -1,6 +1,7 @@
 package io.seqstore.tests.harness;
 
 import static io.seqstore.tests.Polling.retryUntilSuccess;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.cluster.ClusterOptions;
@@ -167,7 +168,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Returns the output of every process that the node has had. */
     public String readLog(String name) throws IOException {
-        return Files.readString(getNode(name).getLogFile());
+        return new String(Files.readAllBytes(getNode(name).getLogFile()), UTF_8);
     }
 
     /** Starts the nodes that are not running and returns when all have joined. */

@@ -30,5 +30,8 @@ public sealed interface Fault {
     /** Silently discards messages on the data lane, each with {@code probability}, up to {@code maxCount}. */
     record MessageLoss(double probability, int maxCount) implements Fault {}
 
+    /** Silently discards the next {@code count} batches that a primary sends to a replica. */
+    record BatchLoss(int count) implements Fault {}
+
     record ClockJump(long offsetMillis) implements Fault {}
 }

@@ -17,18 +17,24 @@ public final class NodeFaultInjector implements FaultInjector {
     @Override
     public boolean shouldDrop(String name, Object subject) {
         ActiveFault active = ActiveFault.getCurrent();
-        if (active.fault() instanceof Fault.MessageLoss(double probability, int maxCount)
-                && subject instanceof MessageRoute route
-                && route.lane() == Lane.DATA
-                && route.messageType() != 0
-                && ThreadLocalRandom.current().nextDouble() < probability) {
-            int dropCount = active.matchCount().incrementAndGet();
-            if (dropCount == 1) {
-                active.logTrigger(route);
-            }
-            return dropCount <= maxCount;
+        int maxDropCount = switch (active.fault()) {
+            case Fault.MessageLoss(double probability, int maxCount)
+            when isDataMessage(subject) && ThreadLocalRandom.current().nextDouble() < probability -> maxCount;
+            case Fault.BatchLoss(int count) when name.equals("replication.live_batch") -> count;
+            default -> 0;
+        };
+        if (maxDropCount == 0) {
+            return false;
         }
-        return false;
+        int dropCount = active.matchCount().incrementAndGet();
+        if (dropCount == 1) {
+            active.logTrigger(subject);
+        }
+        return dropCount <= maxDropCount;
+    }
+
+    private static boolean isDataMessage(Object subject) {
+        return subject instanceof MessageRoute route && route.lane() == Lane.DATA && route.messageType() != 0;
     }
 
     @Override

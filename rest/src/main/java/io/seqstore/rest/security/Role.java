@@ -3,8 +3,8 @@ package io.seqstore.rest.security;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
-import io.seqstore.rest.http.JsonFields;
 import io.seqstore.rest.http.Privilege;
+import io.seqstore.search.query.JsonFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +35,11 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
     record IndexGrant(List<String> names, List<String> privileges) {}
 
     static Role parseRole(JsonNode body) {
-        JsonFields fields = new JsonFields(body, "role", "cluster", "indices", "index");
+        JsonFields fields = JsonFields.ofSupportedKeys("role", body, "cluster", "indices", "index");
         List<IndexGrant> grants = new ArrayList<>();
         for (String fieldName : List.of("indices", "index")) {
-            for (JsonNode element : fields.getElements(fieldName)) {
-                JsonFields grantFields = new JsonFields(element, fieldName, "names", "privileges");
+            for (JsonNode element : JsonFields.toElements(fields.getNode(fieldName))) {
+                JsonFields grantFields = JsonFields.ofSupportedKeys(fieldName, element, "names", "privileges");
                 IndexGrant grant = new IndexGrant(
                         grantFields.getStrings("names"),
                         validatePrivileges(grantFields.getStrings("privileges"), INDEX_PRIVILEGES));

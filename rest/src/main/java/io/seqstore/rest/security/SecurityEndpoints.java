@@ -14,13 +14,13 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.MetadataAccess;
-import io.seqstore.rest.http.JsonFields;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.security.SecurityEntries.ApiKey;
 import io.seqstore.rest.security.SecurityEntries.User;
+import io.seqstore.search.query.JsonFields;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -94,8 +94,8 @@ public final class SecurityEndpoints {
     private RestResponse putUser(RestRequest request) {
         String name = parseName(request, SecurityDirectory.ADMIN_USER_NAME);
         ObjectNode body = request.parseJsonBody();
-        JsonFields fields = new JsonFields(body, "user", "password", "roles");
-        String password = fields.findString("password");
+        JsonFields fields = JsonFields.ofSupportedKeys("user", body, "password", "roles");
+        String password = fields.getString("password");
         if (password != null && (password.length() < MIN_PASSWORD_LENGTH || password.length() > MAX_PASSWORD_LENGTH)) {
             throw StoreException.ofIllegalArgument(
                     "[password] must have " + MIN_PASSWORD_LENGTH + " to " + MAX_PASSWORD_LENGTH + " characters");
@@ -124,7 +124,7 @@ public final class SecurityEndpoints {
 
     private RestResponse createApiKey(RestRequest request) {
         ObjectNode body = request.parseJsonBody();
-        JsonFields fields = new JsonFields(body, "api_key", "name", "expiration", "role_descriptors");
+        JsonFields fields = JsonFields.ofSupportedKeys("api_key", body, "name", "expiration", "role_descriptors");
         Map<String, Role> roles = new LinkedHashMap<>();
         body.path("role_descriptors").forEachEntry((name, descriptor) -> roles.put(name, Role.parseRole(descriptor)));
         if (roles.isEmpty()) {
@@ -132,11 +132,11 @@ public final class SecurityEndpoints {
                     "[role_descriptors] requires at least one role; a key does not inherit its creator's privileges");
         }
         long nowMillis = FaultPoints.getWallClockMillis();
-        String expiration = fields.findString("expiration");
+        String expiration = fields.getString("expiration");
         String id = UUID.randomUUID().toString();
         String secret = Secrets.generateSecret();
         ApiKey key = new ApiKey(
-                fields.getString("name"),
+                fields.requireString("name"),
                 Secrets.hashSecret(secret),
                 nowMillis,
                 expiration == null ? null : parseExpiration(expiration, nowMillis),
@@ -167,9 +167,9 @@ public final class SecurityEndpoints {
     }
 
     private RestResponse invalidateApiKeys(RestRequest request) {
-        JsonFields fields = new JsonFields(request.parseJsonBody(), "api_key", "ids", "name");
+        JsonFields fields = JsonFields.ofSupportedKeys("api_key", request.parseJsonBody(), "ids", "name");
         List<String> ids = fields.getStrings("ids");
-        String name = fields.findString("name");
+        String name = fields.getString("name");
         if (ids.isEmpty() == (name == null)) {
             throw StoreException.ofIllegalArgument("exactly one of [ids] and [name] is required");
         }

@@ -11,11 +11,11 @@ import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
 import io.seqstore.node.snapshot.Snapshot;
 import io.seqstore.node.snapshot.SnapshotService;
-import io.seqstore.rest.http.JsonFields;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.search.query.JsonFields;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collection;
@@ -66,13 +66,15 @@ public final class SnapshotEndpoints {
 
     private RestResponse registerRepository(RestRequest request) {
         ObjectNode body = request.parseJsonBody();
-        String type = new JsonFields(body, "repository", "type", "settings").getString("type");
+        String type = JsonFields.ofSupportedKeys("repository", body, "type", "settings")
+                .requireString("type");
         if (!type.equals("fs")) {
             throw StoreException.ofIllegalArgument("repository type [" + type + "] is not supported; use [fs]");
         }
         service.registerRepository(
                 request.getRequiredParameter("repository"),
-                new JsonFields(body.path("settings"), "settings", "location", "compress").getString("location"));
+                JsonFields.ofSupportedKeys("settings", body.path("settings"), "location", "compress")
+                        .requireString("location"));
         return RestResponse.ofAcknowledged();
     }
 
@@ -95,7 +97,8 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse createSnapshot(RestRequest request) throws IOException {
-        JsonFields fields = new JsonFields(request.parseJsonBody(), "snapshot", "indices", GLOBAL_STATE_FIELD);
+        JsonFields fields =
+                JsonFields.ofSupportedKeys("snapshot", request.parseJsonBody(), "indices", GLOBAL_STATE_FIELD);
         CompletableFuture<Snapshot> completion = service.startSnapshot(
                 openRepository(request),
                 IndexNames.resolveDateMath(request.getRequiredParameter("snapshot")),
@@ -133,9 +136,9 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse restoreSnapshot(RestRequest request) throws IOException {
-        JsonFields fields = new JsonFields(
-                request.parseJsonBody(),
+        JsonFields fields = JsonFields.ofSupportedKeys(
                 "restore",
+                request.parseJsonBody(),
                 "indices",
                 GLOBAL_STATE_FIELD,
                 "include_aliases",
@@ -170,14 +173,14 @@ public final class SnapshotEndpoints {
     }
 
     private static String renameIndex(String name, JsonFields fields) {
-        if (fields.findString("rename_pattern") == null && fields.findString("rename_replacement") == null) {
+        if (fields.getString("rename_pattern") == null && fields.getString("rename_replacement") == null) {
             return name;
         }
         if (fields.getBoolean("include_aliases", false)) {
             throw StoreException.ofIllegalArgument("[include_aliases] is not supported with [rename_pattern]");
         }
         try {
-            return name.replaceAll(fields.getString("rename_pattern"), fields.getString("rename_replacement"));
+            return name.replaceAll(fields.requireString("rename_pattern"), fields.requireString("rename_replacement"));
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw StoreException.ofIllegalArgument(
                     "invalid [rename_pattern] or [rename_replacement]: " + e.getMessage());

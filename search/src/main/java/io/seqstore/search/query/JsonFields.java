@@ -31,6 +31,14 @@ public final class JsonFields {
         this.object = object;
     }
 
+    /** Refuses any key other than {@code supportedKeys} at once. */
+    public static JsonFields ofSupportedKeys(String owner, JsonNode object, String... supportedKeys) {
+        JsonFields fields = new JsonFields(owner, object);
+        fields.ignoreKeys(supportedKeys);
+        fields.rejectUnreadKeys();
+        return fields;
+    }
+
     public static StoreException createError(String reason) {
         return new StoreException(400, "parsing_exception", reason);
     }

@@ -80,13 +80,12 @@ final class OpenCopy {
     void flush() {
         if (!isInstalling()) {
             adoptMetadataTerm();
-            role.flush();
-            context.getReads().completeCoveredReads();
+            context.getReads().startBarrier(role);
+            do {
+                role.flush();
+                context.getReads().completeCoveredReads();
+            } while (context.getReads().startBarrier(role));
         }
-    }
-
-    void startBarrier() {
-        context.getReads().startBarrier(role);
     }
 
     void tick() {

@@ -48,7 +48,6 @@ public final class ShardHost {
     private final Map<ShardId, LocalShard> shards = new LinkedHashMap<>();
     private final LinkedHashSet<LocalShard> shardsToFlush = new LinkedHashSet<>();
     private final Set<LocalShard> activeShards = new LinkedHashSet<>();
-    private final BarrierBatcher barriers = new BarrierBatcher();
     private boolean started;
     private long nextSweepMillis;
     private @Nullable Exception logFailure;
@@ -129,7 +128,6 @@ public final class ShardHost {
     /** Checks the timeouts of the copies that have any. Call it every 10 to 50 ms. */
     public void tick() {
         context.advanceTime();
-        barriers.tick();
         activeShards.removeIf(shard -> !shardsToFlush.contains(shard) && shard.isIdle());
         activeShards.forEach(shard -> shard.runOnOpenCopy(OpenCopy::tick));
         if (context.getNowMillis() >= nextSweepMillis) {
@@ -141,13 +139,12 @@ public final class ShardHost {
 
     /** Acts on all events since the last flush. */
     public void flush() {
-        while (!shardsToFlush.isEmpty() || barriers.tryStartBatch()) {
+        while (!shardsToFlush.isEmpty()) {
             LocalShard shard = shardsToFlush.removeFirst();
             if (logFailure != null) {
                 shard.failCopy(logFailure);
             }
             shard.flush();
-            barriers.collectReads(shard);
             if (shard.isDeleted()) {
                 shards.remove(shard.getShardId(), shard);
             }

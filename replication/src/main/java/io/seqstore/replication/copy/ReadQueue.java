@@ -71,23 +71,17 @@ public final class ReadQueue {
         addRead(callback, (read, acknowledgedSeqNo) -> new Selection<>(read, acknowledgedSeqNo, acknowledgedSeqNo));
     }
 
-    public boolean isBarrierRunning() {
-        return !awaitingBarrier.isEmpty();
-    }
-
-    public boolean needsBarrier() {
-        return !isBarrierRunning() && !awaitingNextBarrier.isEmpty();
-    }
-
-    public void startBarrier(Role role) {
-        if (!needsBarrier()) {
-            return;
+    /** Starts a barrier for the waiting reads unless one is in flight, and returns whether it did. */
+    public boolean startBarrier(Role role) {
+        if (!awaitingBarrier.isEmpty() || awaitingNextBarrier.isEmpty()) {
+            return false;
         }
         awaitingBarrier.addAll(awaitingNextBarrier);
         awaitingNextBarrier.clear();
         barrierId = host.allocateBarrierId();
         resendTimer.restart(host.getNowMillis());
         role.requestBarrier(barrierId);
+        return true;
     }
 
     public void onBarrierPassed(long passedBarrierId, long highestAcknowledgedSeqNo) {

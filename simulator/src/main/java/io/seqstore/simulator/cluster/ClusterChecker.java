@@ -121,7 +121,13 @@ public final class ClusterChecker {
     void onShardChanged(ShardMetadata previous, ShardMetadata shard) {
         checkInSyncCopies(shard);
         for (InSyncCopy member : shard.inSyncCopies()) {
-            if (hasSurvived(member)) {
+            // A delayed admission can name an incarnation whose files have been replaced since.
+            if (hasSurvived(member)
+                    && member.incarnation()
+                            == cluster.getController()
+                                    .getMetadata()
+                                    .getNode(member.nodeName())
+                                    .incarnation()) {
                 intactCopies.add(new CopyKey(shard.shardId(), member.nodeName()));
             }
             countStateIf(

@@ -26,7 +26,7 @@ public final class SimulatedNode {
     private @Nullable MemoryDisk diskImage;
     private int diskGeneration;
     private @Nullable NodeProcess process;
-    private long lastDurablePosition;
+    private long highestDurablePosition;
     private boolean lostWrites;
     private boolean mediaDamaged;
     private int syncMillis = 1;
@@ -160,7 +160,7 @@ public final class SimulatedNode {
             long incarnation =
                     cluster.getController().getMetadata().getNode(name).incarnation();
             cluster.getController()
-                    .commitCommand(new Command.RecordLogPosition(name, incarnation, lastDurablePosition));
+                    .commitCommand(new Command.RecordLogPosition(name, incarnation, highestDurablePosition));
         }
         replaceDisk(image);
     }
@@ -229,7 +229,7 @@ public final class SimulatedNode {
         mediaDamaged = false;
         lostWrites = true;
         diskImage = null;
-        lastDurablePosition = 0;
+        highestDurablePosition = 0;
         cluster.getChecker().recordDiskLoss(name);
     }
 
@@ -238,7 +238,7 @@ public final class SimulatedNode {
             return false;
         }
         scheduler.traceEvent(name, description);
-        lastDurablePosition = process.getDurablePosition();
+        highestDurablePosition = Math.max(highestDurablePosition, process.getDurablePosition());
         process = null;
         return true;
     }

@@ -216,9 +216,9 @@ final class CopyIndexer {
         if (offer != null && !gapBeforeOffer && offer.description().lastSeqNo() <= stableSeqNo) {
             submitIndexing(current, pool.getTransferExecutor(), () -> importRange(index, offer));
         } else if (index.getCorruption() != null || (backlog >= 0 && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
-            submitIndexing(current, pool.getExecutor(Priority.REFRESH), () -> indexBacklog(index, limitSeqNo));
+            submitBacklog(current, Priority.REFRESH, limitSeqNo);
         } else if (backlog > 0 && (gapBeforeOffer || flushing || (due && !sharing.isWaitingForRange(indexedSeqNo)))) {
-            submitIndexing(current, pool.getExecutor(Priority.BACKGROUND), () -> indexBacklog(index, limitSeqNo));
+            submitBacklog(current, sharing.isRecovering(indexedSeqNo) && !flushing ? Priority.RECOVERY : Priority.BACKGROUND, limitSeqNo);
         }
     }
 
@@ -237,7 +237,7 @@ final class CopyIndexer {
                     () -> sharing.merges.importOffer(offer, files -> merger.importMerge(offer.description(), files)));
         } else if (mergeWaiters.hasWaiterUpTo(indexedSeqNo)
                 || (due && !(followingPrimary && sharing.isWaitingForMerge()))) {
-            submitTask(TaskKind.MERGE, pool.getExecutor(Priority.BACKGROUND), () -> mergeSegments(current));
+            submitTask(TaskKind.MERGE, pool.getExecutor(Priority.MERGE), () -> mergeSegments(current));
         }
     }
 
@@ -299,10 +299,14 @@ final class CopyIndexer {
         sharing.ranges.importOffer(offer, files -> index.importRange(offer.description(), files));
     }
 
-    private void indexBacklog(ShardIndex index, long limitSeqNo) throws IOException {
+    private void submitBacklog(OpenIndex current, Priority priority, long limitSeqNo) {
+submitIndexing(current, pool.getExecutor(priority), () -> indexBacklog(current.index(), priority != Priority.RECOVERY, limitSeqNo));
+}
+
+private void indexBacklog(ShardIndex index, boolean parallel, long limitSeqNo) throws IOException {
         followingPrimary = false;
         long maxOperationCount =
-                (long) ((MAX_BATCHES_PER_TASK + pool.getIdleThreadCount()) * index.getBatchOperationCount());
+                (long) ((MAX_BATCHES_PER_TASK + (parallel ? pool.getIdleThreadCount() : 0)) * index.getBatchOperationCount());
         index.indexOperations(Math.min(
                 Math.min(history.getStableCheckpoint(), limitSeqNo), index.getIndexedSeqNo() + maxOperationCount));
     }

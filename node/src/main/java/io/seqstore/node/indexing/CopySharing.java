@@ -110,10 +110,12 @@ final class CopySharing {
         }
     }
 
-    /** Returns whether the operations after {@code indexedSeqNo} should be left to the primary for now. */
+    /** Returns whether the operations after {@code indexedSeqNo} should be left to the primary, or until catch-up ends. */
     synchronized boolean isWaitingForRange(long indexedSeqNo) {
-        return isImporting(indexedSeqNo + 1) && ranges.isWaiting();
-    }
+        return (!inSync || isImporting(indexedSeqNo + 1)) && ranges.isWaiting(); }
+
+/** Returns whether operations from before this copy was last admitted follow {@code indexedSeqNo}. */
+synchronized boolean isRecovering(long indexedSeqNo) { return indexedSeqNo < caughtUpSeqNo; }
 
     synchronized boolean isWaitingForMerge() {
         return importing && merges.isWaiting();

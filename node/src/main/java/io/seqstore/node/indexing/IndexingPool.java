@@ -14,21 +14,30 @@ import java.util.stream.Stream;
 
 /** The node's indexing threads. The queue is bounded because each copy submits a bounded number of tasks. */
 final class IndexingPool implements AutoCloseable {
-    /** Tasks run in the order of these constants, then in submission order. */
-    enum Priority {
-        /** A search waits for the task. */
-        REFRESH,
-        BACKGROUND
-    }
+    /** How much earlier than a background task a refresh runs. A finite advantage means that neither kind starves. */
+private static final long REFRESH_ADVANTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private record Task(Priority priority, long submissionNumber, Runnable action) implements Runnable {
+enum Priority {
+/** A search waits for the task. */
+REFRESH,
+BACKGROUND,
+/** Long tasks, which may occupy half of the threads, so that refreshes do not wait for them. */
+MERGE,
+/** The backlog of a returning copy. It may occupy half of the threads, which leaves cores for live writes. */
+RECOVERY
+}
+
+private record Task(long deadlineNanos, Runnable action) implements Runnable {
         @Override
         public void run() {
             action.run();
         }
     }
 
-    private final AtomicLong submissionCount = new AtomicLong();
+    private final Executor refreshExecutor = action -> submitTask(0, action);
+private final Executor backgroundExecutor = action -> submitTask(REFRESH_ADVANTAGE_NANOS, action);
+private final Executor mergeExecutor;
+private final Executor recoveryExecutor;
     private final List<Object> directoryLocks =
             Stream.generate(Object::new).limit(64).toList();
     private final ThreadPoolExecutor executor;
@@ -37,8 +46,9 @@ final class IndexingPool implements AutoCloseable {
             Thread.ofVirtual().name("indexing-transfer").factory());
 
     IndexingPool(int threadCount) {
-        Comparator<Runnable> order = Comparator.comparing(
-                Task.class::cast, Comparator.comparing(Task::priority).thenComparingLong(Task::submissionNumber));
+        Comparator<Runnable> order = (left, right) -> Long.signum(((Task) left).deadlineNanos - ((Task) right).deadlineNanos);
+mergeExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
+recoveryExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
         executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -53,8 +63,10 @@ final class IndexingPool implements AutoCloseable {
     }
 
     Executor getExecutor(Priority priority) {
-        return action -> executor.execute(new Task(priority, submissionCount.getAndIncrement(), action));
-    }
+        return switch (priority) { case REFRESH -> refreshExecutor; case BACKGROUND -> backgroundExecutor; case MERGE -> mergeExecutor; case RECOVERY -> recoveryExecutor; };
+}
+
+private void submitTask(long delayNanos, Runnable action) { executor.execute(new Task(System.nanoTime() + delayNanos, action)); }
 
     /** Returns the executor of tasks that mostly wait for the disk, and so would leave an indexing thread idle. */
     Executor getFileExecutor() {

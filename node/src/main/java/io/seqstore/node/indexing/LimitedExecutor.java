@@ -1,0 +1,36 @@
+package io.seqstore.node.indexing;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+
+/** Passes tasks to another executor in order, with a bounded number of them unfinished at a time. */
+final class LimitedExecutor implements Executor {
+    private final Executor delegate;
+    private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+    private int freeSlotCount;
+
+    LimitedExecutor(Executor delegate, int maxConcurrency) {
+        this.delegate = delegate;
+        freeSlotCount = maxConcurrency;
+    }
+
+    @Override
+    public synchronized void execute(Runnable task) {
+        waitingTasks.add(task);
+        submitNextTask();
+    }
+
+    private synchronized void releaseSlot() {
+        freeSlotCount++;
+        submitNextTask();
+    }
+
+    private void submitNextTask() {
+        if (freeSlotCount > 0 && !waitingTasks.isEmpty()) {
+            freeSlotCount--;
+            Runnable task = waitingTasks.remove();
+            delegate.execute(() -> { try { task.run(); } finally { releaseSlot(); } });
+        }
+    }
+}

@@ -52,6 +52,7 @@ final class CopyIndexer {
     private final IndexingSettings settings;
     private final IndexingPool pool;
     private final CopySharing sharing;
+    private final BacklogGauge gauge = new BacklogGauge();
     private final IndexWaiters viewWaiters = new IndexWaiters();
     private final IndexWaiters commitWaiters = new IndexWaiters();
     private final IndexWaiters mergeWaiters = new IndexWaiters();
@@ -61,9 +62,6 @@ final class CopyIndexer {
     private HistoryLease lease;
 
     private @Nullable OpenIndex opened;
-
-    /** The backlog of a start or a rebuild. Slowing writes for it would turn a recovery into an outage. */
-    private long exemptBacklog;
 
     private long lastCleanNanos = System.nanoTime();
     private long retryNanos = System.nanoTime();
@@ -87,6 +85,7 @@ final class CopyIndexer {
     }
 
     CompletableFuture<SearchView> acquireView(long minimumSeqNo) {
+        gauge.recordSearch();
         return waitForVisibility(minimumSeqNo).thenApply(ShardIndex::acquireView);
     }
 
@@ -113,25 +112,21 @@ final class CopyIndexer {
                 opened == null ? 0 : opened.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
     }
 
-    /** Runs the timed decisions, and returns the number of unindexed operations beyond those that wait on purpose. */
-    synchronized long handleTick() {
-        sharing.updateRole(history.getStableCheckpoint());
+    /** Runs the timed decisions, and returns the nanoseconds that the overdue operations will take. */
+    synchronized double handleTick() {
+        long stableSeqNo = history.getStableCheckpoint();
+        sharing.updateRole(stableSeqNo);
         scheduleWork();
-        exemptBacklog = sharing.isInSync() ? Math.min(exemptBacklog, getBacklog()) : getBacklog();
         if (opened == null) {
             return 0;
         }
         long indexedSeqNo = opened.index().getIndexedSeqNo();
-        // Operations that the primary has not offered yet count in its own backlog.
-        long ownBacklog = sharing.isWaitingForRange(indexedSeqNo)
-                ? sharing.ranges
-                                .streamDescriptions()
-                                .mapToLong(IndexedRange::lastSeqNo)
-                                .max()
-                                .orElse(-1)
-                        - indexedSeqNo
-                : getBacklog();
-        return Math.max(0, ownBacklog - exemptBacklog - 2L * opened.index().getBatchOperationCount());
+        gauge.exemptOperations(stableSeqNo - sharing.getLastRequiredSeqNo(indexedSeqNo, stableSeqNo));
+        if (!gauge.isSearched() && !viewWaiters.hasWaiterUpTo(stableSeqNo)) {
+            // One batch is being indexed while the next one fills.
+            gauge.exemptOperations(2L * opened.index().getBatchOperationCount());
+        }
+        return gauge.estimateOverdueNanos(Math.max(0, stableSeqNo - indexedSeqNo));
     }
 
     CopySharing getSharing() {
@@ -218,7 +213,10 @@ final class CopyIndexer {
         } else if (index.getCorruption() != null || (backlog >= 0 && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
             submitBacklog(current, Priority.REFRESH, limitSeqNo);
         } else if (backlog > 0 && (gapBeforeOffer || flushing || (due && !sharing.isWaitingForRange(indexedSeqNo)))) {
-            submitBacklog(current, sharing.isRecovering(indexedSeqNo) && !flushing ? Priority.RECOVERY : Priority.BACKGROUND, limitSeqNo);
+            submitBacklog(
+                    current,
+                    sharing.isRecovering(indexedSeqNo) && !flushing ? Priority.RECOVERY : Priority.BACKGROUND,
+                    limitSeqNo);
         }
     }
 
@@ -289,7 +287,7 @@ final class CopyIndexer {
         }
         opened = index;
         corrupt = false;
-        exemptBacklog = getBacklog();
+        gauge.exemptOperations(getBacklog());
         lastCleanNanos = System.nanoTime();
         lease.advanceTo(index.index().getCommittedSeqNo());
     }
@@ -300,15 +298,16 @@ final class CopyIndexer {
     }
 
     private void submitBacklog(OpenIndex current, Priority priority, long limitSeqNo) {
-submitIndexing(current, pool.getExecutor(priority), () -> indexBacklog(current.index(), priority != Priority.RECOVERY, limitSeqNo));
-}
+        submitIndexing(current, pool.getExecutor(priority), () -> indexBacklog(current.index(), priority, limitSeqNo));
+    }
 
-private void indexBacklog(ShardIndex index, boolean parallel, long limitSeqNo) throws IOException {
+    private void indexBacklog(ShardIndex index, Priority priority, long limitSeqNo) throws IOException {
         followingPrimary = false;
-        long maxOperationCount =
-                (long) ((MAX_BATCHES_PER_TASK + (parallel ? pool.getIdleThreadCount() : 0)) * index.getBatchOperationCount());
-        index.indexOperations(Math.min(
-                Math.min(history.getStableCheckpoint(), limitSeqNo), index.getIndexedSeqNo() + maxOperationCount));
+        int helperCount = priority == Priority.RECOVERY ? 0 : pool.getIdleThreadCount();
+        long maxSeqNo = index.getIndexedSeqNo()
+                + (long) ((MAX_BATCHES_PER_TASK + helperCount) * index.getBatchOperationCount());
+        long toSeqNo = Math.min(history.getStableCheckpoint(), Math.min(limitSeqNo, maxSeqNo));
+        index.indexOperations(toSeqNo, priority == Priority.REFRESH ? 1 + helperCount : 1);
     }
 
     private void extendIndex(OpenIndex current, IORunnable extension) throws IOException {
@@ -317,7 +316,10 @@ private void indexBacklog(ShardIndex index, boolean parallel, long limitSeqNo) t
         if (corruption != null) {
             throw corruption;
         }
+        long startNanos = System.nanoTime();
+        long startSeqNo = index.getIndexedSeqNo();
         extension.run();
+        gauge.recordTask(index.getIndexedSeqNo() - startSeqNo, System.nanoTime() - startNanos);
         if (index.getUnsealedOperationCount() >= index.getBatchOperationCount()) {
             sharing.sealRange(current);
         }

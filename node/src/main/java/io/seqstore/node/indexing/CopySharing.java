@@ -65,8 +65,14 @@ final class CopySharing {
         merges.removeOffers(offer -> !inSync || !inSyncNodes.contains(offer.nodeName()));
     }
 
-    synchronized boolean isInSync() {
-        return inSync;
+    /** Returns the end of this copy's own backlog: later operations await the primary's offer, or the end of catch-up. */
+    synchronized long getLastRequiredSeqNo(long indexedSeqNo, long stableSeqNo) {
+        return inSync && !isWaitingForRange(indexedSeqNo)
+                ? stableSeqNo
+                : ranges.streamDescriptions()
+                        .mapToLong(IndexedRange::lastSeqNo)
+                        .max()
+                        .orElse(indexedSeqNo);
     }
 
     /** Ends the index's current range, and offers it if this copy is a primary with replicas. */
@@ -112,10 +118,13 @@ final class CopySharing {
 
     /** Returns whether the operations after {@code indexedSeqNo} should be left to the primary, or until catch-up ends. */
     synchronized boolean isWaitingForRange(long indexedSeqNo) {
-        return (!inSync || isImporting(indexedSeqNo + 1)) && ranges.isWaiting(); }
+        return (!inSync || isImporting(indexedSeqNo + 1)) && ranges.isWaiting();
+    }
 
-/** Returns whether operations from before this copy was last admitted follow {@code indexedSeqNo}. */
-synchronized boolean isRecovering(long indexedSeqNo) { return indexedSeqNo < caughtUpSeqNo; }
+    /** Returns whether operations from before this copy was last admitted follow {@code indexedSeqNo}. */
+    synchronized boolean isRecovering(long indexedSeqNo) {
+        return indexedSeqNo < caughtUpSeqNo;
+    }
 
     synchronized boolean isWaitingForMerge() {
         return importing && merges.isWaiting();

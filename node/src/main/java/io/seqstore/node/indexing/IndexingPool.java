@@ -9,25 +9,24 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** The node's indexing threads. The queue is bounded because each copy submits a bounded number of tasks. */
 final class IndexingPool implements AutoCloseable {
     /** How much earlier than a background task a refresh runs. A finite advantage means that neither kind starves. */
-private static final long REFRESH_ADVANTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long REFRESH_ADVANTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-enum Priority {
-/** A search waits for the task. */
-REFRESH,
-BACKGROUND,
-/** Long tasks, which may occupy half of the threads, so that refreshes do not wait for them. */
-MERGE,
-/** The backlog of a returning copy. It may occupy half of the threads, which leaves cores for live writes. */
-RECOVERY
-}
+    enum Priority {
+        /** A search waits for the task. */
+        REFRESH,
+        BACKGROUND,
+        /** Long tasks, which may occupy half of the threads, so that refreshes do not wait for them. */
+        MERGE,
+        /** The backlog of a returning copy. It may occupy half of the threads, which leaves cores for live writes. */
+        RECOVERY
+    }
 
-private record Task(long deadlineNanos, Runnable action) implements Runnable {
+    private record Task(long deadlineNanos, Runnable action) implements Runnable {
         @Override
         public void run() {
             action.run();
@@ -35,9 +34,9 @@ private record Task(long deadlineNanos, Runnable action) implements Runnable {
     }
 
     private final Executor refreshExecutor = action -> submitTask(0, action);
-private final Executor backgroundExecutor = action -> submitTask(REFRESH_ADVANTAGE_NANOS, action);
-private final Executor mergeExecutor;
-private final Executor recoveryExecutor;
+    private final Executor backgroundExecutor = action -> submitTask(REFRESH_ADVANTAGE_NANOS, action);
+    private final Executor mergeExecutor;
+    private final Executor recoveryExecutor;
     private final List<Object> directoryLocks =
             Stream.generate(Object::new).limit(64).toList();
     private final ThreadPoolExecutor executor;
@@ -46,9 +45,10 @@ private final Executor recoveryExecutor;
             Thread.ofVirtual().name("indexing-transfer").factory());
 
     IndexingPool(int threadCount) {
-        Comparator<Runnable> order = (left, right) -> Long.signum(((Task) left).deadlineNanos - ((Task) right).deadlineNanos);
-mergeExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
-recoveryExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
+        Comparator<Runnable> order =
+                (left, right) -> Long.signum(((Task) left).deadlineNanos - ((Task) right).deadlineNanos);
+        mergeExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
+        recoveryExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
         executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -63,10 +63,17 @@ recoveryExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCo
     }
 
     Executor getExecutor(Priority priority) {
-        return switch (priority) { case REFRESH -> refreshExecutor; case BACKGROUND -> backgroundExecutor; case MERGE -> mergeExecutor; case RECOVERY -> recoveryExecutor; };
-}
+        return switch (priority) {
+            case REFRESH -> refreshExecutor;
+            case BACKGROUND -> backgroundExecutor;
+            case MERGE -> mergeExecutor;
+            case RECOVERY -> recoveryExecutor;
+        };
+    }
 
-private void submitTask(long delayNanos, Runnable action) { executor.execute(new Task(System.nanoTime() + delayNanos, action)); }
+    private void submitTask(long delayNanos, Runnable action) {
+        executor.execute(new Task(System.nanoTime() + delayNanos, action));
+    }
 
     /** Returns the executor of tasks that mostly wait for the disk, and so would leave an indexing thread idle. */
     Executor getFileExecutor() {

@@ -10,6 +10,7 @@ import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
 import java.nio.file.Path;
+import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,9 @@ import java.util.function.Function;
 /** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
 public final class IndexingService implements LocalCopyListener, DerivedIndices, AutoCloseable {
     private static final long TICK_MILLIS = 200;
+
+    /** Per tick. A brief overestimate, such as the void range of a promotion, then does not delay writes. */
+    private static final double MAX_RATIO_INCREASE = 0.2;
 
     private final IndexingSettings settings;
     private final Peers peers;
@@ -124,12 +128,13 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     }
 
     private void handleTick() {
-        long overdueCount = 0;
-        for (CopyIndexer indexer : indexers.values()) {
-            overdueCount += indexer.handleTick();
-        }
+        DoubleSummaryStatistics overdueNanos =
+                indexers.values().stream().mapToDouble(CopyIndexer::handleTick).summaryStatistics();
+        double drainNanos = Math.max(overdueNanos.getMax(), overdueNanos.getSum() / settings.threadCount());
+        double ratio = drainNanos / (double) Math.max(1, settings.backlogLimit().toNanos());
+        double maxRatio = backlogRatio + MAX_RATIO_INCREASE;
+        backlogRatio = Math.min(ratio, maxRatio);
         exchange.expireOffers();
-        backlogRatio = (double) overdueCount / settings.backlogLimit();
     }
 
     private <T> CompletableFuture<T> callIndexer(ShardId shardId, Function<CopyIndexer, CompletableFuture<T>> call) {

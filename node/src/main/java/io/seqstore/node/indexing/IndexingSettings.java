@@ -12,7 +12,7 @@ import java.util.List;
  * @param bufferBytes the memory of one indexing thread
  */
 public record IndexingSettings(
-        int threadCount, long bufferBytes, Duration maxDelay, long backlogLimit, boolean shareSegments) {
+        int threadCount, long bufferBytes, Duration maxDelay, Duration backlogLimit, boolean shareSegments) {
     /** The heap that all indexing threads together may use for segments under construction. */
     public static final Setting<Long> MEMORY_LIMIT =
             Setting.ofByteSize("indexing.memory_limit", Runtime.getRuntime().maxMemory() / 5 + "b");
@@ -20,9 +20,8 @@ public record IndexingSettings(
     /** The longest time that an operation stays unindexed, or uncommitted, if no search needs it. */
     public static final Setting<Duration> MAX_DELAY = Setting.ofDuration("indexing.max_delay", "60s");
 
-    /** The overdue operations, per indexing thread, at which writes are refused. */
-    public static final Setting<Integer> BACKLOG_LIMIT_PER_THREAD =
-            Setting.ofInt("indexing.backlog_limit_per_thread", 500_000, 1, Integer.MAX_VALUE);
+    /** The estimated time for the overdue operations at which writes wait. They are delayed from half of it. */
+    public static final Setting<Duration> BACKLOG_LIMIT = Setting.ofDuration("indexing.backlog_limit", "2500ms");
 
     /**
      * Whether replicas import the primary's segments instead of indexing. It saves CPU and doubles the replication traffic,
@@ -30,8 +29,7 @@ public record IndexingSettings(
      */
     public static final Setting<Boolean> SHARE_SEGMENTS = Setting.ofBoolean("indexing.share_segments", true);
 
-    public static final List<Setting<?>> ALL =
-            List.of(SHARE_SEGMENTS, MEMORY_LIMIT, MAX_DELAY, BACKLOG_LIMIT_PER_THREAD);
+    public static final List<Setting<?>> ALL = List.of(SHARE_SEGMENTS, MEMORY_LIMIT, MAX_DELAY, BACKLOG_LIMIT);
 
     private static final long MIN_BUFFER_BYTES = 16 << 20;
     private static final long MAX_BUFFER_BYTES = 128 << 20;
@@ -43,7 +41,7 @@ public record IndexingSettings(
                 threadCount,
                 Math.clamp(memoryBytes / threadCount, 1 << 20, MAX_BUFFER_BYTES),
                 settings.get(MAX_DELAY),
-                (long) threadCount * settings.get(BACKLOG_LIMIT_PER_THREAD),
+                settings.get(BACKLOG_LIMIT),
                 settings.get(SHARE_SEGMENTS));
     }
 }

@@ -30,7 +30,13 @@ final class LimitedExecutor implements Executor {
         if (freeSlotCount > 0 && !waitingTasks.isEmpty()) {
             freeSlotCount--;
             Runnable task = waitingTasks.remove();
-            delegate.execute(() -> { try { task.run(); } finally { releaseSlot(); } });
+            delegate.execute(() -> {
+                try {
+                    task.run();
+                } finally {
+                    releaseSlot();
+                }
+            });
         }
     }
 }

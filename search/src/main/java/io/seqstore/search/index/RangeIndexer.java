@@ -16,6 +16,7 @@ import org.apache.lucene.search.TaskExecutor;
 final class RangeIndexer {
     private static final int MIN_BATCH_OPERATIONS = 64;
     private static final int MAX_BATCH_OPERATIONS = 120_000;
+    private static final int MAX_PARTS_PER_BATCH = 3;
     private static final int INITIAL_BYTES_PER_OPERATION = 2048;
 
     /** Leaves room for a range that is longer than one batch, and for arrays that double. */
@@ -41,9 +42,13 @@ final class RangeIndexer {
     }
 
     /** Indexes the operations after {@code base}, up to {@code toSeqNo}. */
-    Result indexRange(IndexSnapshot base, long toSeqNo, SegmentReferences references) throws IOException {
+    Result indexRange(IndexSnapshot base, long toSeqNo, int threadCount, SegmentReferences references)
+            throws IOException {
         long length = toSeqNo - base.maxSeqNo;
-        long partLength = Math.ceilDiv(length, Math.max(1, Math.round((double) length / batchOperationCount)));
+        double batchCount = (double) length / batchOperationCount;
+        long partCount =
+                Math.max(Math.round(batchCount), Math.clamp((long) (batchCount * MAX_PARTS_PER_BATCH), 1, threadCount));
+        long partLength = Math.ceilDiv(length, partCount);
         List<Part> parts = new ArrayList<>();
         for (long first = base.maxSeqNo + 1; first <= toSeqNo; first += partLength) {
             parts.add(new Part(first, Math.min(toSeqNo, first + partLength - 1), references));

@@ -86,11 +86,17 @@ public final class ShardIndex implements Closeable {
 
     /** Indexes the operations up to {@code toSeqNo} and makes them visible to later views. */
     public void indexOperations(long toSeqNo) throws IOException {
+        indexOperations(toSeqNo, 1);
+    }
+
+    /** As {@link #indexOperations(long)}, but accepts smaller segments in order to use {@code threadCount} threads. */
+    public void indexOperations(long toSeqNo, int threadCount) throws IOException {
         if (toSeqNo <= store.peekSnapshot().maxSeqNo) {
             return;
         }
         try (SegmentReferences references = new SegmentReferences()) {
-            RangeIndexer.Result result = rangeIndexer.indexRange(store.peekSnapshot(), toSeqNo, references);
+            RangeIndexer.Result result =
+                    rangeIndexer.indexRange(store.peekSnapshot(), toSeqNo, threadCount, references);
             appendSegments(
                     result.segments(), result.deletedSeqNos().toArray(), toSeqNo, result.dynamicFields(), references);
         }

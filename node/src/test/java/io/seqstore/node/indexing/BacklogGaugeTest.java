@@ -1,0 +1,19 @@
+package io.seqstore.node.indexing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+
+class BacklogGaugeTest {
+    @Test
+    void countsOnlyGrowthBeyondTheSmallestExemptBacklog() {
+        BacklogGauge gauge = new BacklogGauge();
+        gauge.recordTask(1_000, 5_000_000);
+        gauge.exemptOperations(1_000_000);
+
+        assertThat(gauge.estimateOverdueNanos(1_000_000)).isZero();
+        assertThat(gauge.estimateOverdueNanos(400_000)).isZero();
+        assertThat(gauge.estimateOverdueNanos(600_000)).isCloseTo(1e9, withinPercentage(1));
+    }
+}

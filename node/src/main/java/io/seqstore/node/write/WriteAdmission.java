@@ -1,5 +1,6 @@
 package io.seqstore.node.write;
 
+import java.util.List;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
@@ -24,7 +25,13 @@ final class WriteAdmission {
     /** An attempt that finds the backlog full after this many delays is refused. */
     private static final int MAX_DELAY_COUNT = 12;
 
-    private final ShardLoops loops;
+    /** About 24,000 log documents per loop. See journal/042-overload.md. */
+private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+
+private static final long RESERVED_SHARD_BYTES = 256 << 10;
+
+private final List<InFlightLimiter> limitersByLoop;
+private final ShardLoops loops;
     private final PressureMonitor pressure;
     private final WriteMetrics metrics;
     private final long maxAdmittedBytes;
@@ -32,6 +39,7 @@ final class WriteAdmission {
 
     WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
         this.loops = loops;
+limitersByLoop = loops.getLoops().stream().map(loop -> new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES)).toList();
         this.pressure = pressure;
         this.metrics = metrics;
         this.maxAdmittedBytes = maxAdmittedBytes;
@@ -39,9 +47,7 @@ final class WriteAdmission {
 
     /** Any thread may call this. {@code onResult} runs once, inside this call or on the shard's loop. */
     void submitAttempt(ShardId shardId, WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> onResult) {
-        long byteCount = REQUEST_OVERHEAD_BYTES
-                + (long) ITEM_OVERHEAD_BYTES * request.getItemCount()
-                + request.getSources().getStoredBytes();
+        long byteCount = estimateBytes(request);
         // One request may exceed the limit, so that every request that HTTP accepts can succeed.
         long previousBytes = admittedBytes.getAndAdd(byteCount);
         Consumer<AttemptResult> releaseAndReply = result -> {
@@ -73,7 +79,12 @@ final class WriteAdmission {
                     WriteMetrics.Rejection.FLOOD_STAGE,
                     new StoreException(429, "cluster_block_exception", shardPressure.floodStageReason())));
         } else if (delayMillis == 0) {
-            executeAttempt(loop, shardId, request, attempt, onResult);
+            InFlightLimiter limiter = limitersByLoop.get(loops.getLoopIndex(shardId));
+long byteCount = estimateBytes(request);
+limiter.acquireBytes(shardId, byteCount, () -> executeAttempt(loop, shardId, request, attempt, result -> {
+loop.execute(() -> limiter.releaseBytes(shardId, byteCount));
+onResult.accept(result);
+}));
         } else if (delayCount < MAX_DELAY_COUNT) {
             loop.scheduleTask(() -> startAttempt(shardId, request, attempt, onResult, delayCount + 1), delayMillis);
         } else {
@@ -100,7 +111,11 @@ final class WriteAdmission {
         host.write(shardId, request, attempt, onResult);
     }
 
-    private static long computeDelayMillis(int backlogPercent) {
+    private static long estimateBytes(WriteRequest request) {
+return REQUEST_OVERHEAD_BYTES + (long) ITEM_OVERHEAD_BYTES * request.getItemCount() + request.getSources().getStoredBytes();
+}
+
+private static long computeDelayMillis(int backlogPercent) {
         double excess = Math.clamp(
                 (backlogPercent - NodePressure.DELAY_THRESHOLD_PERCENT)
                         / (100.0 - NodePressure.DELAY_THRESHOLD_PERCENT),

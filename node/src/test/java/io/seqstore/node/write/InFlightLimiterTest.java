@@ -1,0 +1,41 @@
+package io.seqstore.node.write;
+
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.seqstore.common.ShardId;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class InFlightLimiterTest {
+    private static final ShardId FIRST_SHARD = new ShardId(1, 0);
+    private static final ShardId SECOND_SHARD = new ShardId(1, 1);
+
+    private final InFlightLimiter limiter = new InFlightLimiter(40, 10);
+    private final List<String> startedWrites = new ArrayList<>();
+
+    @Test
+    void stalledShardDoesNotStopAnother() {
+        submitWrites(FIRST_SHARD, "a", 6);
+        submitWrites(SECOND_SHARD, "b", 3);
+        limiter.releaseBytes(SECOND_SHARD, 10);
+        limiter.releaseBytes(SECOND_SHARD, 10);
+
+        assertThat(startedWrites).containsExactly("a0", "a1", "a2", "a3", "b0", "b1", "b2");
+    }
+
+    @Test
+    void servesWaitingShardsInTurn() {
+        submitWrites(FIRST_SHARD, "a", 6);
+        submitWrites(SECOND_SHARD, "b", 3);
+        startedWrites.clear();
+        for (int releaseCount = 0; releaseCount < 5; releaseCount++) {
+            limiter.releaseBytes(FIRST_SHARD, 10);
+        }
+
+        assertThat(startedWrites).containsExactly("a4", "b1", "a5", "b2");
+    }
+
+    private void submitWrites(ShardId shardId, String prefix, int writeCount) {
+        IntStream.range(0, writeCount).forEach(index -> limiter.acquireBytes(shardId, 10, () -> startedWrites.add(prefix + index)));
+    }
+}

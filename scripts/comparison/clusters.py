@@ -48,6 +48,7 @@ class Cluster(abc.ABC):
     def __init__(self, resources: Resources, directory: Path) -> None:
         self.resources = resources
         self.directory = directory
+        self.environment = dict(os.environ)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     @abc.abstractmethod
@@ -94,7 +95,7 @@ class Cluster(abc.ABC):
         node_directory.mkdir(exist_ok=True)
         command = ["taskset", "--cpu-list", self.resources.node_cpus[index], *self.prepare_node(index, node_directory)]
         with open(self.directory / f"node-{index}.log", "ab") as log:
-            self.processes[index] = subprocess.Popen(command, cwd=node_directory, stdout=log, stderr=log)
+            self.processes[index] = subprocess.Popen(command, cwd=node_directory, env=self.environment, stdout=log, stderr=log)
 
     def wait_for_http(self, index: int) -> None:
         process = self.processes[index]

@@ -83,14 +83,30 @@ def measure_relative_load(fraction_of_peak: float, writer_count: int, run: Run) 
     }
 
 
-def measure_stall(fault: signal.Signals, victim_is_leader: bool, run: Run) -> Report:
-    """Signal one node at 70% of the peak rate. Clients call the other two, and the slowest bulk is the stall."""
+def measure_stall(inject_fault: Callable[[int], None], victim_is_leader: bool, run: Run) -> Report:
+    """Inject a fault into one node at 70% of the peak rate. Clients call the other two, and the slowest bulk is the stall."""
     peak_rate = measure_peak_rate(run)
     victim = (run.cluster.find_leader() + (0 if victim_is_leader else 1)) % 3
     bench = run.start_recorded_bench(f"--rate={0.7 * peak_rate} --writers=128 --warmup=3 --duration=15", victim, 5)
-    run.cluster.processes[victim].send_signal(fault)
+    inject_fault(victim)
     report = wait_for_report(bench)
     return report | {"peak_rate": peak_rate, "stall_ms": report["latency_ms"]["max"]}
+
+
+def measure_signal(fault: signal.Signals, victim_is_leader: bool, run: Run) -> Report:
+    return measure_stall(lambda victim: run.cluster.processes[victim].send_signal(fault), victim_is_leader, run)
+
+
+def measure_slow_disk(victim_is_leader: bool, run: Run) -> Report:
+    """Restart the nodes with slow_fsync.c preloaded, then activate it on one of them."""
+    cluster = run.cluster
+    library = cluster.directory / "slow_fsync.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_fsync.c")], check=True)
+    cluster.kill_nodes()
+    cluster.environment["LD_PRELOAD"] = str(library)
+    cluster.start_nodes()
+    report = measure_stall(lambda victim: (cluster.directory / f"node-{victim}" / "slow-disk").touch(), victim_is_leader, run)
+    return report | {"seconds_above_250_ms": sum(float(row["p99_ms"]) > 250 or row["documents"] == "0" for row in run.read_timeline()[:-1])}
 
 
 def measure_catch_up(run: Run) -> Report:
@@ -237,12 +253,14 @@ SCENARIOS: dict[str, Scenario] = {
     "overload": Scenario(
         partial(measure_relative_load, 5, 2000), ("documents_per_second", "peak_rate", "failed_documents")
     ),
-    "sigterm": Scenario(partial(measure_stall, signal.SIGTERM, False), STALL_METRICS),
-    "sigterm-leader": Scenario(partial(measure_stall, signal.SIGTERM, True), STALL_METRICS),
-    "kill": Scenario(partial(measure_stall, signal.SIGKILL, False), STALL_METRICS),
-    "kill-leader": Scenario(partial(measure_stall, signal.SIGKILL, True), STALL_METRICS),
-    "pause": Scenario(partial(measure_stall, signal.SIGSTOP, False), STALL_METRICS),
-    "pause-leader": Scenario(partial(measure_stall, signal.SIGSTOP, True), STALL_METRICS),
+    "sigterm": Scenario(partial(measure_signal, signal.SIGTERM, False), STALL_METRICS),
+    "sigterm-leader": Scenario(partial(measure_signal, signal.SIGTERM, True), STALL_METRICS),
+    "kill": Scenario(partial(measure_signal, signal.SIGKILL, False), STALL_METRICS),
+    "kill-leader": Scenario(partial(measure_signal, signal.SIGKILL, True), STALL_METRICS),
+    "pause": Scenario(partial(measure_signal, signal.SIGSTOP, False), STALL_METRICS),
+    "pause-leader": Scenario(partial(measure_signal, signal.SIGSTOP, True), STALL_METRICS),
+    "slow-disk": Scenario(partial(measure_slow_disk, False), (*STALL_METRICS, "seconds_above_250_ms")),
+    "slow-disk-leader": Scenario(partial(measure_slow_disk, True), (*STALL_METRICS, "seconds_above_250_ms")),
     "catch-up": Scenario(
         measure_catch_up,
         ("join_to_in_sync_seconds", "join_to_search_ready_seconds", "file_bytes", "steady_p99_ms", "catch_up_p99_ms"),

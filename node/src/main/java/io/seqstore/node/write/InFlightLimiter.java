@@ -1,11 +1,13 @@
 package io.seqstore.node.write;
 
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ShardId;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import io.seqstore.common.ShardId;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Bounds the bytes that the primaries of one loop are replicating. Overload then queues here, before writes take sequence
  * numbers, and not in sockets and logs, where it would make a healthy replica look slow. Not thread-safe.

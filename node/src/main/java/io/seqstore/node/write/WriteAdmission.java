@@ -1,6 +1,5 @@
 package io.seqstore.node.write;
 
-import java.util.List;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
@@ -11,6 +10,7 @@ import io.seqstore.node.shard.ShardLoops;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -26,12 +26,12 @@ final class WriteAdmission {
     private static final int MAX_DELAY_COUNT = 12;
 
     /** About 24,000 log documents per loop. See journal/042-overload.md. */
-private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+    private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
 
-private static final long RESERVED_SHARD_BYTES = 256 << 10;
+    private static final long RESERVED_SHARD_BYTES = 256 << 10;
 
-private final List<InFlightLimiter> limitersByLoop;
-private final ShardLoops loops;
+    private final List<InFlightLimiter> limitersByLoop;
+    private final ShardLoops loops;
     private final PressureMonitor pressure;
     private final WriteMetrics metrics;
     private final long maxAdmittedBytes;
@@ -39,7 +39,9 @@ private final ShardLoops loops;
 
     WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
         this.loops = loops;
-limitersByLoop = loops.getLoops().stream().map(loop -> new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES)).toList();
+        limitersByLoop = loops.getLoops().stream()
+                .map(loop -> new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES))
+                .toList();
         this.pressure = pressure;
         this.metrics = metrics;
         this.maxAdmittedBytes = maxAdmittedBytes;
@@ -80,11 +82,14 @@ limitersByLoop = loops.getLoops().stream().map(loop -> new InFlightLimiter(MAX_I
                     new StoreException(429, "cluster_block_exception", shardPressure.floodStageReason())));
         } else if (delayMillis == 0) {
             InFlightLimiter limiter = limitersByLoop.get(loops.getLoopIndex(shardId));
-long byteCount = estimateBytes(request);
-limiter.acquireBytes(shardId, byteCount, () -> executeAttempt(loop, shardId, request, attempt, result -> {
-loop.execute(() -> limiter.releaseBytes(shardId, byteCount));
-onResult.accept(result);
-}));
+            long byteCount = estimateBytes(request);
+            limiter.acquireBytes(
+                    shardId,
+                    byteCount,
+                    () -> executeAttempt(loop, shardId, request, attempt, result -> {
+                        loop.execute(() -> limiter.releaseBytes(shardId, byteCount));
+                        onResult.accept(result);
+                    }));
         } else if (delayCount < MAX_DELAY_COUNT) {
             loop.scheduleTask(() -> startAttempt(shardId, request, attempt, onResult, delayCount + 1), delayMillis);
         } else {
@@ -112,10 +117,12 @@ onResult.accept(result);
     }
 
     private static long estimateBytes(WriteRequest request) {
-return REQUEST_OVERHEAD_BYTES + (long) ITEM_OVERHEAD_BYTES * request.getItemCount() + request.getSources().getStoredBytes();
-}
+        return REQUEST_OVERHEAD_BYTES
+                + (long) ITEM_OVERHEAD_BYTES * request.getItemCount()
+                + request.getSources().getStoredBytes();
+    }
 
-private static long computeDelayMillis(int backlogPercent) {
+    private static long computeDelayMillis(int backlogPercent) {
         double excess = Math.clamp(
                 (backlogPercent - NodePressure.DELAY_THRESHOLD_PERCENT)
                         / (100.0 - NodePressure.DELAY_THRESHOLD_PERCENT),

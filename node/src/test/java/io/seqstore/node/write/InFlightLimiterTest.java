@@ -1,11 +1,13 @@
 package io.seqstore.node.write;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.seqstore.common.ShardId;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.ShardId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class InFlightLimiterTest {
     private static final ShardId FIRST_SHARD = new ShardId(1, 0);
     private static final ShardId SECOND_SHARD = new ShardId(1, 1);
@@ -36,6 +38,7 @@ class InFlightLimiterTest {
     }
 
     private void submitWrites(ShardId shardId, String prefix, int writeCount) {
-        IntStream.range(0, writeCount).forEach(index -> limiter.acquireBytes(shardId, 10, () -> startedWrites.add(prefix + index)));
+        IntStream.range(0, writeCount)
+                .forEach(index -> limiter.acquireBytes(shardId, 10, () -> startedWrites.add(prefix + index)));
     }
 }

@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.query.Column;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.seqstore.search.query.DocumentBatch;
@@ -17,7 +18,10 @@ abstract class BucketAggregator implements Aggregator {
     /** A key, and a bucket, that never receives a document. */
     static final int EMPTY_BUCKET = Integer.MAX_VALUE;
 
-    private static final int NESTED_BUCKET_BYTES = 48;
+    /** In the input of {@link #addDocuments}, a value that belongs to no bucket. */
+static final int NO_KEY = -1;
+
+private static final int NESTED_BUCKET_BYTES = 48;
 
     final AggregationContext context;
     final boolean topLevel;
@@ -25,7 +29,11 @@ abstract class BucketAggregator implements Aggregator {
     private final AggregatorGroup children;
     private final @Nullable DocumentBatch childBatch;
     private long[] documentCounts = new long[0];
-    private final LongIntHashMap nestedBuckets = new LongIntHashMap();
+    private int[] keyBuffer = new int[0];
+/** For each parent bucket, its last key plus one and that key's bucket. Consecutive documents mostly repeat them. */
+private int[] recentKeysAndBuckets = new int[0];
+
+private final LongIntHashMap nestedBuckets = new LongIntHashMap();
     private final BucketStates<IntArrayList> keysByParent;
 
     BucketAggregator(Aggregations children, AggregationContext context, boolean topLevel) throws IOException {
@@ -39,7 +47,7 @@ abstract class BucketAggregator implements Aggregator {
 
     abstract void openSegment(LeafReaderContext segment) throws IOException;
 
-    /** Calls {@link #addDocument} once for each key of each document, in document order. */
+    /** Calls {@link #addDocument} once for each key of each document, in document order, or {@link #addDocuments} once. */
     abstract void assignKeys(DocumentBatch batch) throws IOException;
 
     @Override
@@ -70,21 +78,47 @@ abstract class BucketAggregator implements Aggregator {
     }
 
     final void addDocument(DocumentBatch batch, int position, int key) throws IOException {
-        int bucket = topLevel ? key : getOrCreateNestedBucket(batch.buckets[position], key);
-        addCount(bucket, 1);
-        DocumentBatch output = childBatch;
-        if (output != null) {
-            int document = batch.documents[position];
-            output.hasDuplicates |= output.count > 0 && output.documents[output.count - 1] == document;
-            output.documents[output.count] = document;
-            output.buckets[output.count++] = bucket;
-            if (output.count == DocumentBatch.CAPACITY) {
-                flushChildBatch(output);
-            }
-        }
-    }
+int bucket = topLevel ? key : getNestedBucket(batch.buckets[position], key);
+addCount(bucket, 1);
+if (childBatch != null) { appendToChildBatch(childBatch, batch.documents[position], bucket); } }
 
-    private void flushChildBatch(DocumentBatch batch) throws IOException {
+/** Returns an array for the input of {@link #addDocuments}. */
+final int[] getKeyBuffer(int valueCount) {
+if (valueCount > keyBuffer.length) { keyBuffer = new int[context.reserveGrowth(keyBuffer.length, valueCount, Integer.BYTES)]; }
+return keyBuffer; }
+
+/** As {@link #addDocument} for each value that {@code column} has read, in one short loop per step. It overwrites {@code keys}. */
+final void addDocuments(DocumentBatch batch, Column column, int[] keys, int valueCount) throws IOException {
+int[] positions = column.positions;
+int[] buckets = keys;
+if (!topLevel) { for (int index = 0; index < valueCount; index++) { buckets[index] = keys[index] == NO_KEY ? NO_KEY : getNestedBucket(batch.buckets[positions[index]], keys[index]); } }
+int lowestBucket = 0; int highestBucket = 0;
+for (int index = 0; index < valueCount; index++) { lowestBucket = Math.min(lowestBucket, buckets[index]); highestBucket = Math.max(highestBucket, buckets[index]); }
+addCount(highestBucket, 0);
+long[] counts = documentCounts;
+for (int index = 0; index < valueCount; index++) { if (buckets[index] != NO_KEY) { counts[buckets[index]]++; } }
+if (childBatch == null) { return; }
+if (column.isDense() && lowestBucket != NO_KEY) {
+System.arraycopy(batch.documents, 0, childBatch.documents, 0, valueCount); System.arraycopy(buckets, 0, childBatch.buckets, 0, valueCount);
+childBatch.count = valueCount; childBatch.hasDuplicates = batch.hasDuplicates; return; }
+for (int index = 0; index < valueCount; index++) { if (buckets[index] != NO_KEY) { appendToChildBatch(childBatch, batch.documents[positions[index]], buckets[index]); } } }
+
+private void appendToChildBatch(DocumentBatch output, int document, int bucket) throws IOException {
+output.hasDuplicates |= output.count > 0 && output.documents[output.count - 1] == document;
+output.documents[output.count] = document; output.buckets[output.count++] = bucket;
+if (output.count == DocumentBatch.CAPACITY) { flushChildBatch(output); } }
+
+private int getNestedBucket(int parentBucket, int key) {
+int slot = 2 * parentBucket;
+if (slot >= recentKeysAndBuckets.length || recentKeysAndBuckets[slot] != key + 1) { rememberNestedBucket(parentBucket, key); }
+return recentKeysAndBuckets[slot + 1]; }
+
+private void rememberNestedBucket(int parentBucket, int key) {
+int slot = 2 * parentBucket;
+if (slot + 1 >= recentKeysAndBuckets.length) { recentKeysAndBuckets = Arrays.copyOf(recentKeysAndBuckets, context.reserveGrowth(recentKeysAndBuckets.length, slot + 2, Integer.BYTES)); }
+recentKeysAndBuckets[slot] = key + 1; recentKeysAndBuckets[slot + 1] = getOrCreateNestedBucket(parentBucket, key); }
+
+private void flushChildBatch(DocumentBatch batch) throws IOException {
         context.getShard().getTask().checkActive();
         children.collectBatch(batch);
         batch.count = 0;

@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import java.util.Arrays;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -13,7 +14,7 @@ import org.apache.lucene.index.LeafReaderContext;
 
 /** Collects a histogram. Log timestamps are nearly sorted, so it remembers the value ranges of the last two buckets. */
 final class HistogramAggregator extends BucketAggregator {
-    private static final int NO_KEY = -1;
+    
 
     /** The column values from {@code first} to {@code last} belong to {@code key}. */
     private record Run(long first, long last, int key) {
@@ -68,16 +69,7 @@ final class HistogramAggregator extends BucketAggregator {
 
     private void countDenseBatch(DocumentBatch batch) throws IOException {
         int valueCount = column.readValues(batch);
-        long[] values = column.values;
-        int index = 0;
-        while (index < valueCount) {
-            int start = index;
-            Run run = findRun(values[index++]);
-            while (index < valueCount && run.contains(values[index])) {
-                index++;
-            }
-            countRun(run, index - start);
-        }
+        int start = 0; while (start < valueCount) { int end = findRunEnd(start, valueCount); countRun(currentRun, end - start); start = end; }
     }
 
     private void countRun(Run run, int documentCount) {
@@ -89,21 +81,18 @@ final class HistogramAggregator extends BucketAggregator {
     @Override
     void assignKeys(DocumentBatch batch) throws IOException {
         int valueCount = column.readValues(batch);
-        int lastKey = NO_KEY;
-        int lastPosition = -1;
-        for (int index = 0; index < valueCount; index++) {
-            int key = findRun(column.values[index]).key;
-            int position = column.positions[index];
-            // A document's values are sorted, so those of one bucket are adjacent.
-            if (key != NO_KEY && (position != lastPosition || key != lastKey)) {
-                addDocument(batch, position, key);
-            }
-            lastKey = key;
-            lastPosition = position;
-        }
-    }
+        int[] keys = getKeyBuffer(valueCount);
+int start = 0;
+while (start < valueCount) { int end = findRunEnd(start, valueCount); Arrays.fill(keys, start, end, currentRun.key); start = end; }
+// A document's values are sorted, so those of one bucket are adjacent.
+for (int index = valueCount - 1; !column.isDense() && index > 0; index--) { if (keys[index] == keys[index - 1] && column.positions[index] == column.positions[index - 1]) { keys[index] = NO_KEY; } }
+addDocuments(batch, column, keys, valueCount); }
 
-    private Run findRun(long value) {
+/** Makes the run of the value at {@code start} current, and returns the index of the first later value outside it. */
+private int findRunEnd(int start, int valueCount) { long[] values = column.values; Run run = findRun(values[start]); int end = start + 1;
+while (end < valueCount && run.contains(values[end])) { end++; } return end; }
+
+private Run findRun(long value) {
         if (!currentRun.contains(value)) {
             Run run = previousRun.contains(value) ? previousRun : computeRun(value);
             previousRun = currentRun;

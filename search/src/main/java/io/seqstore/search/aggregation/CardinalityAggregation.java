@@ -1,5 +1,7 @@
 package io.seqstore.search.aggregation;
 
+import org.apache.lucene.util.FixedBitSet;
+import io.seqstore.search.query.SegmentMatches;
 import com.carrotsearch.hppc.LongHashSet;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -48,7 +50,17 @@ final class CardinalityAggregation implements Aggregation {
                 hashesByOrdinal = new long[column.getOrdinalCount()];
             }
 
-            @Override
+            // Terms are much cheaper to read in order than at random.
+@Override public void collectSegment(SegmentMatches matches) throws IOException {
+if (!type.isBinary()) { matches.forEachBatch(this::collectBatch); return; }
+FixedBitSet ordinals = new FixedBitSet(column.getOrdinalCount());
+matches.forEachBatch(batch -> { for (int index = column.readValues(batch) - 1; index >= 0; index--) { ordinals.set((int) column.values[index]); } });
+Result result = results.getOrCreate(0);
+long previousBytes = result.getHeapBytes();
+ordinals.forEach(0, ordinals.length(), 0, ordinal -> result.addHash(hashOrdinal(ordinal)));
+context.reserveBytes(result.getHeapBytes() - previousBytes); }
+
+@Override
             void addValues(Result result, int start, int end) throws IOException {
                 long previousBytes = result.getHeapBytes();
                 for (int index = start; index < end; index++) {

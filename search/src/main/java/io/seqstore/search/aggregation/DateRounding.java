@@ -79,7 +79,9 @@ final class DateRounding {
         return text.startsWith("-") ? -millis : millis;
     }
 
-    long getOffsetMillis() {
+    boolean hasEqualWidths() { return intervalMonths == 0 && rules.isFixedOffset(); }
+
+long getOffsetMillis() {
         return offsetMillis;
     }
 

@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
@@ -16,7 +17,9 @@ import org.apache.lucene.index.LeafReaderContext;
 final class HistogramAggregator extends BucketAggregator {
     
 
-    /** The column values from {@code first} to {@code last} belong to {@code key}. */
+    private static final int MAX_RUNS_PER_BATCH = 8; private static final int CACHE_SIZE = 1024;
+
+/** The column values from {@code first} to {@code last} belong to {@code key}. */
     private record Run(long first, long last, int key) {
         boolean contains(long value) {
             return value >= first && value <= last;
@@ -29,13 +32,13 @@ final class HistogramAggregator extends BucketAggregator {
     private final KeyDictionary dictionary;
     private final double hardMinimum;
     private final double hardMaximum;
-    private Run currentRun = new Run(0, -1, NO_KEY);
+    private final HistogramScale.@Nullable Grid grid; private double[] cachedNumbers = new double[0]; private int[] cachedKeys = new int[0]; private Run currentRun = new Run(0, -1, NO_KEY);
     private Run previousRun = currentRun;
 
     HistogramAggregator(HistogramAggregation aggregation, AggregationContext context, boolean topLevel)
             throws IOException {
         super(aggregation.children, context, topLevel);
-        this.aggregation = aggregation;
+        this.aggregation = aggregation; this.grid = aggregation.scale.getGrid();
         this.source = aggregation.options.resolveNumbers(context, aggregation.scale.getKeyType());
         this.column = new Column(source);
         this.dictionary = new KeyDictionary(context, aggregation.scale.getKeyType());
@@ -62,14 +65,9 @@ final class HistogramAggregator extends BucketAggregator {
             if (matchCount > 0 && currentRun.contains(block.minimum()) && currentRun.contains(block.maximum())) {
                 countRun(currentRun, matchCount);
             } else if (matchCount > 0) {
-                matches.forEachBatch(block.start(), block.end(), this::countDenseBatch);
+                matches.forEachBatch(block.start(), block.end(), this::collectBatch);
             }
         }
-    }
-
-    private void countDenseBatch(DocumentBatch batch) throws IOException {
-        int valueCount = column.readValues(batch);
-        int start = 0; while (start < valueCount) { int end = findRunEnd(start, valueCount); countRun(currentRun, end - start); start = end; }
     }
 
     private void countRun(Run run, int documentCount) {
@@ -83,10 +81,21 @@ final class HistogramAggregator extends BucketAggregator {
         int valueCount = column.readValues(batch);
         int[] keys = getKeyBuffer(valueCount);
 int start = 0;
-while (start < valueCount) { int end = findRunEnd(start, valueCount); Arrays.fill(keys, start, end, currentRun.key); start = end; }
+for (int runCount = 0; start < valueCount && (grid == null || runCount < MAX_RUNS_PER_BATCH); runCount++) { int end = findRunEnd(start, valueCount); Arrays.fill(keys, start, end, currentRun.key); start = end; }
+if (grid != null && start < valueCount) { assignKeysByGrid(grid, keys, start, valueCount); }
 // A document's values are sorted, so those of one bucket are adjacent.
 for (int index = valueCount - 1; !column.isDense() && index > 0; index--) { if (keys[index] == keys[index - 1] && column.positions[index] == column.positions[index - 1]) { keys[index] = NO_KEY; } }
 addDocuments(batch, column, keys, valueCount); }
+
+/** For unsorted values: finds each value's bucket number by division, and its key in a direct-mapped cache. */
+private void assignKeysByGrid(HistogramScale.Grid buckets, int[] keys, int start, int end) {
+if (cachedKeys.length == 0) { context.reserveBytes(12L * CACHE_SIZE); cachedKeys = new int[CACHE_SIZE]; cachedNumbers = new double[CACHE_SIZE]; Arrays.fill(cachedNumbers, Double.NaN); }
+ValueType type = source.getType(); long[] values = column.values;
+for (int index = start; index < end; index++) {
+double number = Math.floor((type.toDouble(values[index]) - buckets.origin()) / buckets.interval());
+int slot = (int) (((long) number) & (CACHE_SIZE - 1));
+if (cachedNumbers[slot] != number) { cachedNumbers[slot] = number; cachedKeys[slot] = computeRun(values[index]).key; }
+keys[index] = cachedKeys[slot]; } }
 
 /** Makes the run of the value at {@code start} current, and returns the index of the first later value outside it. */
 private int findRunEnd(int start, int valueCount) { long[] values = column.values; Run run = findRun(values[start]); int end = start + 1;

@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import org.jspecify.annotations.Nullable;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.ValueType;
@@ -17,6 +18,12 @@ interface HistogramScale {
     long getRunEnd(ValueType type, long encodedValue);
 
     long getNextKey(long key);
+
+/** Buckets of equal width, one of which starts at {@code origin}. */
+record Grid(double origin, double interval) {}
+
+/** Returns null if the buckets differ in width. */
+@Nullable Grid getGrid();
 
     /** Returns the key for one end of {@code extended_bounds}. */
     long getExtendedKey(double bound);
@@ -44,6 +51,8 @@ interface HistogramScale {
         public ValueType getKeyType() {
             return ValueType.DOUBLE;
         }
+
+@Override public Grid getGrid() { return new Grid(offset, interval); }
 
         @Override
         public long getKey(ValueType type, long encodedValue) {
@@ -77,6 +86,8 @@ interface HistogramScale {
         public ValueType getKeyType() {
             return ValueType.DATE;
         }
+
+@Override public @Nullable Grid getGrid() { long origin = rounding.getBucketStart(0); return rounding.hasEqualWidths() ? new Grid((double) origin, (double) (rounding.getNextBoundary(0) - origin)) : null; }
 
         @Override
         public long getKey(ValueType type, long encodedValue) {

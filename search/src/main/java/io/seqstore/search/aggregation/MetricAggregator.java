@@ -10,7 +10,7 @@ import org.apache.lucene.index.LeafReaderContext;
 /** Collects a metric by passing each run of values with the same parent bucket to that bucket's result. */
 abstract class MetricAggregator<R extends AggregationResult> implements Aggregator {
     final Column column;
-    private final BucketStates<R> results;
+    final BucketStates<R> results;
     private final boolean topLevel;
 
     MetricAggregator(AggregationContext context, boolean topLevel, ValueSource source, Supplier<R> resultFactory) {

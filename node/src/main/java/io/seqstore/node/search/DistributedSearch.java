@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.common.metadata.ClusterMetadata;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -91,7 +92,7 @@ public final class DistributedSearch implements AutoCloseable {
                 }
             });
         }
-        acceptFailures(page.awaitResponses(), source);
+        acceptFailures(page.awaitResponses(), source); requireRemainingIndex();
         if (failures.isEmpty()) {
             result.queryResult.getFieldErrors().throwFirstError();
         }
@@ -127,7 +128,11 @@ public final class DistributedSearch implements AutoCloseable {
         }
     }
 
-    private void acceptFailures(List<ShardFailure> pageFailures, SearchSource source) {
+    /** A deleted index is skipped, as lifecycle deletion requires, unless no other index is left. */
+private void requireRemainingIndex() { ClusterMetadata metadata = transport.getMetadata(); List<IndexMetadata> indices = request.indices();
+if (!indices.isEmpty() && indices.stream().allMatch(index -> metadata.findIndex(index.indexId()) == null)) { throw StoreException.ofIndexNotFound(indices.getFirst().name()); } }
+
+private void acceptFailures(List<ShardFailure> pageFailures, SearchSource source) {
         boolean allowsPartialResults = Objects.requireNonNullElse(
                 request.allowPartialResults(), source.timeout() != null && scrollKeepAlive == null);
         for (ShardFailure failure : pageFailures) {
@@ -239,14 +244,14 @@ public final class DistributedSearch implements AutoCloseable {
                 }
             }
             List<BytesRef> result = new ArrayList<>(pageHits.size());
-            long totalBytes = 0;
+            
             for (Hit hit : pageHits) {
                 WireReader reader = requireNonNull(renderedHits.get(getContext(hit)));
                 int length = reader.readVarInt();
                 result.add(new BytesRef(reader.getBuffer(), reader.skipBytes(length), length));
-                totalBytes += length;
+                
             }
-            task.reserveBytes(2 * totalBytes); // The response's buffer, which grows by doubling.
+            
             return result;
         }
 

@@ -86,9 +86,7 @@ final class QueryHandler {
             BiConsumer<Hit, byte[]> consumer) {
         ShardView shard =
                 requireNonNull(context.viewsByShardIndex.get(hits.getFirst().shardIndex()));
-        QueryContext queryContext =
-                new QueryContext(shard.view(), shard.index(), source.nowMillis(), task, new FieldErrors());
-        try {
+        try (QueryContext queryContext = new QueryContext(shard.view(), shard.index(), source.nowMillis(), task, new FieldErrors())) {
             new HitRenderer(source.fetchOptions(), source.query(), source.order(), queryContext)
                     .renderHits(hits, shard::loadDocuments, consumer);
         } catch (IOException e) {

@@ -24,7 +24,9 @@ final class SearchContexts {
                 404, "search_context_missing_exception", "No search context found for id [" + id + "]");
     }
 
-    int getOpenCount() {
+    long getReservedBytes() { return budget.getReservedBytes(); }
+
+int getOpenCount() {
         return contexts.size();
     }
 

@@ -1,5 +1,7 @@
 package io.seqstore.node.search;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -192,10 +194,9 @@ public final class SearchService implements AutoCloseable {
         }
     }
 
-    /** Returns the number of searches and scrolls that hold views on this node. */
-    public int getOpenContextCount() {
-        return contexts.getOpenCount();
-    }
+    public void registerMetrics(PrometheusRegistry registry) {
+GaugeWithCallback.builder().name("seqstore_search_open_contexts").help("Searches and scrolls that hold views on this node").callback(callback -> callback.call(contexts.getOpenCount())).register(registry);
+GaugeWithCallback.builder().name("seqstore_search_memory_bytes").help("Heap reserved by searches").callback(callback -> callback.call((double) contexts.getReservedBytes())).register(registry); }
 
     private void removeExpiredState() {
         scrolls.removeExpiredScrolls();

@@ -126,7 +126,9 @@ final class ViewRenewer {
         }
 
         private synchronized void scheduleNextRenewal(Renewal completed) {
-            if (latestCompleted == null || completed.startNanos - latestCompleted.startNanos > 0) {
+            // Without writes a search waits only for a barrier, so an idle shard is not renewed beyond its last search.
+if (latestCompleted != null && completed.startNanos - lastSearchNanos > MAX_BARRIER_AGE.toNanos() && latestCompleted.coveredSeqNo.join().equals(completed.coveredSeqNo.join())) { states.remove(shardId, this); return; }
+if (latestCompleted == null || completed.startNanos - latestCompleted.startNanos > 0) {
                 latestCompleted = completed;
             }
             long maxAgeNanos = getMaxAgeNanos();

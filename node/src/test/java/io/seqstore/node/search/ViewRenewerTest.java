@@ -94,7 +94,7 @@ class ViewRenewerTest {
         assertThat(barriers).hasSize(6);
         for (int step = 0; step < 1500; step++) {
             advanceClock(10);
-            barriers.getLast().complete(20L);
+            barriers.getLast().complete(20L + step);
         }
         assertThat(scheduledActions).isEmpty();
     }

@@ -60,7 +60,7 @@ record MultiSearchEndpoint(SearchService service, Catalog catalog) {
                             index -> executeSearch(
                                     targets.get(index), lines.get(2 * index + 1), tasks.get(index), responseTask)))
                     .toList();
-            return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, RawJson.renderObject(generator -> {
+            return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, RawJson.renderObject(responseTask, generator -> {
                 generator.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
                 generator.writeArrayFieldStart("responses");
                 for (byte[] response : responses) {
@@ -86,11 +86,11 @@ record MultiSearchEndpoint(SearchService service, Catalog catalog) {
     private byte[] executeSearch(SearchTargets targets, ObjectNode body, SearchTask task, SearchTask responseTask) {
         try (task) {
             SearchResult result = service.executeSearch(targets.createRequest(body, null), task);
-            byte[] response = RawJson.renderObject(generator -> {
+            byte[] response = RawJson.renderObject(task, generator -> {
                 SearchEndpoints.renderResult(result, targets.request(), generator);
                 generator.writeNumberField("status", 200);
             });
-            responseTask.reserveBytes(3L * response.length);
+            responseTask.reserveBytes(response.length);
             return response;
         } catch (IOException | InterruptedException | RuntimeException e) {
             return RestResponse.createErrorBody(StoreException.from(e))

@@ -64,7 +64,7 @@ public final class SearchEndpoints {
             return RestResponse.ofBytes(
                     200,
                     RestResponse.JSON_TYPE,
-                    RawJson.renderObject(generator -> renderResult(result, request, generator)));
+                    RawJson.renderObject(task, generator -> renderResult(result, request, generator)));
         }
     }
 
@@ -85,7 +85,7 @@ public final class SearchEndpoints {
             request.addDisconnectListener(task::cancel);
             SearchResult result =
                     service.executeSearch(new SearchTargets(catalog, request).createRequest(body, null), task);
-            return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, RawJson.renderObject(generator -> {
+            return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, RawJson.renderObject(task, generator -> {
                 generator.writeNumberField("count", result.getTotalHits());
                 result.renderShards(generator);
             }));

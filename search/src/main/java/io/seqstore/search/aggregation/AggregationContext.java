@@ -2,16 +2,14 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.search.query.QueryContext;
 
-/** The shard that aggregators read, and the heap that they hold until the shard is finished. */
-final class AggregationContext implements AutoCloseable {
-    private static final long RESERVATION_STEP_BYTES = 64 * 1024;
+/** The shard that aggregators read. */
+final class AggregationContext {
 
     private final QueryContext shard;
     /** Set while a histogram builds the bucket that fills its gaps, in which a terms aggregation lists no terms. */
     boolean isBuildingGapBucket;
 
-    private long usedBytes;
-    private long reservedBytes;
+    
 
     AggregationContext(QueryContext shard) {
         this.shard = shard;
@@ -21,15 +19,7 @@ final class AggregationContext implements AutoCloseable {
         return shard;
     }
 
-    void reserveBytes(long byteCount) {
-        usedBytes += byteCount;
-        if (usedBytes > reservedBytes) {
-            long stepBytes = usedBytes - reservedBytes + RESERVATION_STEP_BYTES;
-            shard.getTask().checkActive();
-            shard.getTask().reserveBytes(stepBytes);
-            reservedBytes += stepBytes;
-        }
-    }
+    void reserveBytes(long byteCount) { shard.reserveBytes(byteCount); }
 
     /** Reserves the growth of arrays that hold {@code bytesPerElement} together, and returns their new length. */
     int reserveGrowth(int length, int minimumLength, int bytesPerElement) {
@@ -38,8 +28,5 @@ final class AggregationContext implements AutoCloseable {
         return newLength;
     }
 
-    @Override
-    public void close() {
-        shard.getTask().releaseBytes(reservedBytes);
-    }
+    
 }

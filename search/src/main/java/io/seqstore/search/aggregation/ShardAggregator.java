@@ -4,14 +4,12 @@ import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SegmentMatches;
 import java.io.IOException;
 
-/** Computes the aggregations of a request on one shard. Closing it releases its heap reservation. Not thread-safe. */
-public final class ShardAggregator implements AutoCloseable {
-    private final AggregationContext context;
+/** Computes the aggregations of a request on one shard. Not thread-safe. */
+public final class ShardAggregator {
     private final AggregatorGroup group;
 
     public ShardAggregator(Aggregations aggregations, QueryContext shard) throws IOException {
-        context = new AggregationContext(shard);
-        group = new AggregatorGroup(aggregations, context, true);
+        group = new AggregatorGroup(aggregations, new AggregationContext(shard), true);
     }
 
     public void collectSegment(SegmentMatches matches) throws IOException {
@@ -25,8 +23,5 @@ public final class ShardAggregator implements AutoCloseable {
         return group.buildResults(0);
     }
 
-    @Override
-    public void close() {
-        context.close();
-    }
+    
 }

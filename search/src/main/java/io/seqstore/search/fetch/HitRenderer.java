@@ -50,7 +50,7 @@ public final class HitRenderer {
                 : order.keys().stream().map(key -> new SortColumn(key, context)).toList();
         if (!options.highlights().isEmpty()) {
             HighlightTerms terms = new HighlightTerms();
-            query.toQuery(context.withHighlightTerms(terms));
+            context.buildQuery(query, terms);
             options.highlights().forEach(highlight -> addHighlighters(highlight, terms));
         }
     }

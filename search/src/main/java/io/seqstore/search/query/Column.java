@@ -138,7 +138,7 @@ public final class Column {
     private void ensureCapacity(int valueCount) {
         if (valueCount > sparsePositions.length) {
             int capacity = Math.max(values.length, ArrayUtil.oversize(valueCount, Long.BYTES));
-            source.context.getTask().reserveBytes(12L * (capacity - values.length));
+            source.context.reserveBytes(12L * (capacity - values.length));
             values = Arrays.copyOf(values, capacity);
             sparsePositions = Arrays.copyOf(sparsePositions, capacity);
         }

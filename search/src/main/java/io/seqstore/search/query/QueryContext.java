@@ -18,8 +18,10 @@ import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 
-/** One search on one shard. Not thread-safe. */
-public final class QueryContext {
+/** One search on one shard. Closing it releases the heap that was reserved for the shard. Not thread-safe. */
+public final class QueryContext implements AutoCloseable {
+private static final long RESERVATION_STEP_BYTES = 64 * 1024; private static final long CLAUSE_BYTES = 2048;
+
     static {
         IndexSearcher.setMaxClauseCount(Queries.MAX_CLAUSE_COUNT);
     }
@@ -29,7 +31,7 @@ public final class QueryContext {
     private final long nowMillis;
     private final SearchTask task;
     private final FieldErrors fieldErrors;
-    private AtomicInteger clauseCount = new AtomicInteger();
+    private int clauseCount; private long usedBytes; private long reservedBytes;
     private @Nullable HighlightTerms highlightTerms;
     private @Nullable DocumentBatch scratchBatch;
 
@@ -42,13 +44,16 @@ public final class QueryContext {
         this.fieldErrors = fieldErrors;
     }
 
-    /** Returns a context in which queries add the terms that they match to {@code terms}. */
-    public QueryContext withHighlightTerms(@Nullable HighlightTerms terms) {
-        QueryContext context = new QueryContext(view, index, nowMillis, task, fieldErrors);
-        context.highlightTerms = terms;
-        context.clauseCount = clauseCount;
-        return context;
-    }
+    /** Builds a query, which adds the terms that it matches to {@code terms}. */
+public Query buildQuery(QueryDefinition definition, @Nullable HighlightTerms terms) {
+HighlightTerms enclosingTerms = highlightTerms; highlightTerms = terms;
+try { return definition.toQuery(this); } finally { highlightTerms = enclosingTerms; } }
+
+/** Call before allocating. A negative {@code byteCount} makes room for later allocations. */
+public void reserveBytes(long byteCount) { usedBytes += byteCount;
+if (usedBytes > reservedBytes) { long stepBytes = usedBytes - reservedBytes + RESERVATION_STEP_BYTES; task.checkActive(); task.reserveBytes(stepBytes); reservedBytes += stepBytes; } }
+
+@Override public void close() { task.releaseBytes(reservedBytes); }
 
     void recordHighlight(Consumer<HighlightTerms> recorder) {
         if (highlightTerms != null) {
@@ -59,9 +64,7 @@ public final class QueryContext {
     /** Enforces the clause limit while a query is built: a text times a field pattern can expand to millions. */
     void countClauses(int count) {
         task.checkActive();
-        if (clauseCount.addAndGet(count) > Queries.MAX_CLAUSE_COUNT) {
-            throw new IndexSearcher.TooManyClauses();
-        }
+        clauseCount += count; if (clauseCount > Queries.MAX_CLAUSE_COUNT) { throw new IndexSearcher.TooManyClauses(); } reserveBytes(count * CLAUSE_BYTES);
     }
 
     public SearchView getView() {
@@ -115,7 +118,7 @@ public final class QueryContext {
 
     public Weight createWeight(QueryDefinition definition, ScoreMode scoreMode) throws IOException {
         try {
-            clauseCount.set(0);
+            clauseCount = 0;
             Query query = definition.toQuery(this);
             return getSearcher()
                     .createWeight(

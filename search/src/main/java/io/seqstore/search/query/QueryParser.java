@@ -116,9 +116,7 @@ public final class QueryParser {
         return context -> {
             BooleanQuery.Builder builder = new BooleanQuery.Builder();
             clauses.forEach((occur, definitions) -> {
-                QueryContext clauseContext =
-                        occur == BooleanClause.Occur.MUST_NOT ? context.withHighlightTerms(null) : context;
-                definitions.forEach(definition -> builder.add(definition.toQuery(clauseContext), occur));
+                for (QueryDefinition definition : definitions) { builder.add(occur == BooleanClause.Occur.MUST_NOT ? context.buildQuery(definition, null) : definition.toQuery(context), occur); }
             });
             BooleanQuery query = builder.build();
             return query.clauses().isEmpty()
@@ -179,9 +177,7 @@ public final class QueryParser {
             return context -> FieldQueries.createTermQuery(context, field, value);
         }
         fields.getChoice("rewrite", "constant_score", "constant_score_blended");
-        Function<String, Automaton> compiler = TermPatterns.memoizeCompiler(
-                value.asText(),
-                switch (type) {
+        Function<String, Automaton> compiler = switch (type) {
                     case "term" -> text -> TermPatterns.compileWildcard(TermPatterns.escapeWildcard(text), true);
                     case "prefix" -> text -> TermPatterns.compilePrefix(text, ignoreCase);
                     case "wildcard" -> text -> TermPatterns.compileWildcard(text, ignoreCase);
@@ -189,9 +185,7 @@ public final class QueryParser {
                         fields.ignoreKeys("max_determinized_states");
                         int flags = fields.getParsed(
                                 "flags", TermPatterns.parseRegexpFlags("ALL"), TermPatterns::parseRegexpFlags);
-                        yield text -> TermPatterns.compileRegexp(text, flags, ignoreCase);
-                    }
-                });
+                        yield text -> TermPatterns.compileRegexp(text, flags, ignoreCase); } };
         return context -> FieldQueries.createPatternQuery(context, field, type, value.asText(), compiler);
     }
 

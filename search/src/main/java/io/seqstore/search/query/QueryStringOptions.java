@@ -1,5 +1,7 @@
 package io.seqstore.search.query;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldKind;
 import java.time.ZoneId;
@@ -76,7 +78,9 @@ record QueryStringOptions(
             String type,
             String pattern,
             Function<String, Automaton> compiler) {
-        Function<String, Automaton> automata = TermPatterns.memoizeCompiler(pattern, compiler);
+        Map<String, Automaton> compiledPatterns = new HashMap<>(); Function<String, Automaton> automata = normalized -> compiledPatterns.computeIfAbsent(normalized, compiler);
+var _ = automata.apply(pattern); // An invalid pattern is an error even in a lenient query.
+
         return fields.combineFields(
                 context,
                 tieBreaker,

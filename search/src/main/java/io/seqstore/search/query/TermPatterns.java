@@ -29,11 +29,7 @@ public final class TermPatterns {
         return text.replaceAll("[*?\\\\]", "\\\\$0");
     }
 
-    /** Validates {@code pattern} and returns a thread-safe compiler that compiles each normalized form of it once. */
-    static Function<String, Automaton> memoizeCompiler(String pattern, Function<String, Automaton> compiler) {
-        Map<String, Automaton> automata = new ConcurrentHashMap<>(Map.of(pattern, compiler.apply(pattern)));
-        return text -> automata.computeIfAbsent(text, compiler);
-    }
+    
 
     static Automaton compilePrefix(String prefix, boolean ignoreAsciiCase) {
         return compileWildcard(escapeWildcard(prefix) + "*", ignoreAsciiCase);

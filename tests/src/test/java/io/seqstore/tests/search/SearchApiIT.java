@@ -29,10 +29,9 @@ class SearchApiIT {
         SampleLogs.createIndex(cluster, "app-2", "{\"number_of_shards\":3}", DOCUMENT_COUNT / 2, DOCUMENT_COUNT);
     }
 
-    @AfterAll
-    static void stopCluster() {
-        cluster.close();
-    }
+    /** Every search above, whether it succeeded, failed or timed out, must have released its views and memory. */
+@AfterAll static void checkReleaseAndStopCluster() { try (TestCluster stopping = cluster) { for (String nodeName : stopping.getDataNodeNames()) {
+Polling.waitUntil(nodeName + " holds no search state", () -> stopping.getClient(nodeName).get("/metrics").text().lines().toList().containsAll(List.of("seqstore_search_open_contexts 0.0", "seqstore_search_memory_bytes 0.0"))); } } }
 
     @Test
     void answersGrafanaRequestSequence() {

@@ -102,7 +102,8 @@ public final class Node implements AutoCloseable {
         resources.push(adminService);
         searchService = new SearchService(
                 settings, transport, controller::getMetadata, shards.getLocalCopies(), indexingService);
-        resources.push(searchService); searchService.registerMetrics(metricsRegistry);
+        resources.push(searchService);
+        searchService.registerMetrics(metricsRegistry);
         controller.addListener(searchService::observeMetadata);
         NodeMetrics.registerMetrics(metricsRegistry, shards, adminService);
     }

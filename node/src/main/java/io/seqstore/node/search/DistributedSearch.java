@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import io.seqstore.common.metadata.ClusterMetadata;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +8,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.ShardRouting;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.wire.WireReader;
@@ -92,7 +92,8 @@ public final class DistributedSearch implements AutoCloseable {
                 }
             });
         }
-        acceptFailures(page.awaitResponses(), source); requireRemainingIndex();
+        acceptFailures(page.awaitResponses(), source);
+        requireRemainingIndex();
         if (failures.isEmpty()) {
             result.queryResult.getFieldErrors().throwFirstError();
         }
@@ -129,10 +130,15 @@ public final class DistributedSearch implements AutoCloseable {
     }
 
     /** A deleted index is skipped, as lifecycle deletion requires, unless no other index is left. */
-private void requireRemainingIndex() { ClusterMetadata metadata = transport.getMetadata(); List<IndexMetadata> indices = request.indices();
-if (!indices.isEmpty() && indices.stream().allMatch(index -> metadata.findIndex(index.indexId()) == null)) { throw StoreException.ofIndexNotFound(indices.getFirst().name()); } }
+    private void requireRemainingIndex() {
+        ClusterMetadata metadata = transport.getMetadata();
+        List<IndexMetadata> indices = request.indices();
+        if (!indices.isEmpty() && indices.stream().allMatch(index -> metadata.findIndex(index.indexId()) == null)) {
+            throw StoreException.ofIndexNotFound(indices.getFirst().name());
+        }
+    }
 
-private void acceptFailures(List<ShardFailure> pageFailures, SearchSource source) {
+    private void acceptFailures(List<ShardFailure> pageFailures, SearchSource source) {
         boolean allowsPartialResults = Objects.requireNonNullElse(
                 request.allowPartialResults(), source.timeout() != null && scrollKeepAlive == null);
         for (ShardFailure failure : pageFailures) {
@@ -244,14 +250,13 @@ private void acceptFailures(List<ShardFailure> pageFailures, SearchSource source
                 }
             }
             List<BytesRef> result = new ArrayList<>(pageHits.size());
-            
+
             for (Hit hit : pageHits) {
                 WireReader reader = requireNonNull(renderedHits.get(getContext(hit)));
                 int length = reader.readVarInt();
                 result.add(new BytesRef(reader.getBuffer(), reader.skipBytes(length), length));
-                
             }
-            
+
             return result;
         }
 

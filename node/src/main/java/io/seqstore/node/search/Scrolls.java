@@ -140,7 +140,8 @@ public final class Scrolls {
         try (SearchTask task = taskFactory.get()) {
             SearchResult result = executeNextPage(reader.readString(), reader.readSignedVarLong(), task);
             message.respond(new WireWriter()
-                    .writeByteArray(RawJson.renderObject(task, generator -> result.renderFields(generator, false, reader.readBoolean()))));
+                    .writeByteArray(RawJson.renderObject(
+                            task, generator -> result.renderFields(generator, false, reader.readBoolean()))));
         } catch (IOException | InterruptedException | RuntimeException e) {
             message.respondWithFailure(e);
         }

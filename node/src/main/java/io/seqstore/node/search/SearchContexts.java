@@ -24,9 +24,11 @@ final class SearchContexts {
                 404, "search_context_missing_exception", "No search context found for id [" + id + "]");
     }
 
-    long getReservedBytes() { return budget.getReservedBytes(); }
+    long getReservedBytes() {
+        return budget.getReservedBytes();
+    }
 
-int getOpenCount() {
+    int getOpenCount() {
         return contexts.size();
     }
 

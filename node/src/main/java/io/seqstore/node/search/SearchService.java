@@ -195,8 +195,17 @@ public final class SearchService implements AutoCloseable {
     }
 
     public void registerMetrics(PrometheusRegistry registry) {
-GaugeWithCallback.builder().name("seqstore_search_open_contexts").help("Searches and scrolls that hold views on this node").callback(callback -> callback.call(contexts.getOpenCount())).register(registry);
-GaugeWithCallback.builder().name("seqstore_search_memory_bytes").help("Heap reserved by searches").callback(callback -> callback.call((double) contexts.getReservedBytes())).register(registry); }
+        GaugeWithCallback.builder()
+                .name("seqstore_search_open_contexts")
+                .help("Searches and scrolls that hold views on this node")
+                .callback(callback -> callback.call(contexts.getOpenCount()))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("seqstore_search_memory_bytes")
+                .help("Heap reserved by searches")
+                .callback(callback -> callback.call((double) contexts.getReservedBytes()))
+                .register(registry);
+    }
 
     private void removeExpiredState() {
         scrolls.removeExpiredScrolls();

@@ -127,8 +127,13 @@ final class ViewRenewer {
 
         private synchronized void scheduleNextRenewal(Renewal completed) {
             // Without writes a search waits only for a barrier, so an idle shard is not renewed beyond its last search.
-if (latestCompleted != null && completed.startNanos - lastSearchNanos > MAX_BARRIER_AGE.toNanos() && latestCompleted.coveredSeqNo.join().equals(completed.coveredSeqNo.join())) { states.remove(shardId, this); return; }
-if (latestCompleted == null || completed.startNanos - latestCompleted.startNanos > 0) {
+            if (latestCompleted != null
+                    && completed.startNanos - lastSearchNanos > MAX_BARRIER_AGE.toNanos()
+                    && latestCompleted.coveredSeqNo.join().equals(completed.coveredSeqNo.join())) {
+                states.remove(shardId, this);
+                return;
+            }
+            if (latestCompleted == null || completed.startNanos - latestCompleted.startNanos > 0) {
                 latestCompleted = completed;
             }
             long maxAgeNanos = getMaxAgeNanos();

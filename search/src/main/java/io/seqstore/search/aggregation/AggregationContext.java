@@ -9,8 +9,6 @@ final class AggregationContext {
     /** Set while a histogram builds the bucket that fills its gaps, in which a terms aggregation lists no terms. */
     boolean isBuildingGapBucket;
 
-    
-
     AggregationContext(QueryContext shard) {
         this.shard = shard;
     }
@@ -19,7 +17,9 @@ final class AggregationContext {
         return shard;
     }
 
-    void reserveBytes(long byteCount) { shard.reserveBytes(byteCount); }
+    void reserveBytes(long byteCount) {
+        shard.reserveBytes(byteCount);
+    }
 
     /** Reserves the growth of arrays that hold {@code bytesPerElement} together, and returns their new length. */
     int reserveGrowth(int length, int minimumLength, int bytesPerElement) {
@@ -27,6 +27,4 @@ final class AggregationContext {
         reserveBytes((long) (newLength - length) * bytesPerElement);
         return newLength;
     }
-
-    
 }

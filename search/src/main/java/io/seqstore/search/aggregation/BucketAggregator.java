@@ -1,8 +1,8 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.Column;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import java.io.IOException;
 import java.util.Arrays;
@@ -19,9 +19,9 @@ abstract class BucketAggregator implements Aggregator {
     static final int EMPTY_BUCKET = Integer.MAX_VALUE;
 
     /** In the input of {@link #addDocuments}, a value that belongs to no bucket. */
-static final int NO_KEY = -1;
+    static final int NO_KEY = -1;
 
-private static final int NESTED_BUCKET_BYTES = 48;
+    private static final int NESTED_BUCKET_BYTES = 48;
 
     final AggregationContext context;
     final boolean topLevel;
@@ -30,10 +30,10 @@ private static final int NESTED_BUCKET_BYTES = 48;
     private final @Nullable DocumentBatch childBatch;
     private long[] documentCounts = new long[0];
     private int[] keyBuffer = new int[0];
-/** For each parent bucket, its last key plus one and that key's bucket. Consecutive documents mostly repeat them. */
-private int[] recentKeysAndBuckets = new int[0];
+    /** For each parent bucket, its last key plus one and that key's bucket. Consecutive documents mostly repeat them. */
+    private int[] recentKeysAndBuckets = new int[0];
 
-private final LongIntHashMap nestedBuckets = new LongIntHashMap();
+    private final LongIntHashMap nestedBuckets = new LongIntHashMap();
     private final BucketStates<IntArrayList> keysByParent;
 
     BucketAggregator(Aggregations children, AggregationContext context, boolean topLevel) throws IOException {
@@ -78,47 +78,89 @@ private final LongIntHashMap nestedBuckets = new LongIntHashMap();
     }
 
     final void addDocument(DocumentBatch batch, int position, int key) throws IOException {
-int bucket = topLevel ? key : getNestedBucket(batch.buckets[position], key);
-addCount(bucket, 1);
-if (childBatch != null) { appendToChildBatch(childBatch, batch.documents[position], bucket); } }
+        int bucket = topLevel ? key : getNestedBucket(batch.buckets[position], key);
+        addCount(bucket, 1);
+        if (childBatch != null) {
+            appendToChildBatch(childBatch, batch.documents[position], bucket);
+        }
+    }
 
-/** Returns an array for the input of {@link #addDocuments}. */
-final int[] getKeyBuffer(int valueCount) {
-if (valueCount > keyBuffer.length) { keyBuffer = new int[context.reserveGrowth(keyBuffer.length, valueCount, Integer.BYTES)]; }
-return keyBuffer; }
+    /** Returns an array for the input of {@link #addDocuments}. */
+    final int[] getKeyBuffer(int valueCount) {
+        if (valueCount > keyBuffer.length) {
+            keyBuffer = new int[context.reserveGrowth(keyBuffer.length, valueCount, Integer.BYTES)];
+        }
+        return keyBuffer;
+    }
 
-/** As {@link #addDocument} for each value that {@code column} has read, in one short loop per step. It overwrites {@code keys}. */
-final void addDocuments(DocumentBatch batch, Column column, int[] keys, int valueCount) throws IOException {
-int[] positions = column.positions;
-int[] buckets = keys;
-if (!topLevel) { for (int index = 0; index < valueCount; index++) { buckets[index] = keys[index] == NO_KEY ? NO_KEY : getNestedBucket(batch.buckets[positions[index]], keys[index]); } }
-int lowestBucket = 0; int highestBucket = 0;
-for (int index = 0; index < valueCount; index++) { lowestBucket = Math.min(lowestBucket, buckets[index]); highestBucket = Math.max(highestBucket, buckets[index]); }
-addCount(highestBucket, 0);
-long[] counts = documentCounts;
-for (int index = 0; index < valueCount; index++) { if (buckets[index] != NO_KEY) { counts[buckets[index]]++; } }
-if (childBatch == null) { return; }
-if (column.isDense() && lowestBucket != NO_KEY) {
-System.arraycopy(batch.documents, 0, childBatch.documents, 0, valueCount); System.arraycopy(buckets, 0, childBatch.buckets, 0, valueCount);
-childBatch.count = valueCount; childBatch.hasDuplicates = batch.hasDuplicates; return; }
-for (int index = 0; index < valueCount; index++) { if (buckets[index] != NO_KEY) { appendToChildBatch(childBatch, batch.documents[positions[index]], buckets[index]); } } }
+    /** As {@link #addDocument} for each value that {@code column} has read, in one short loop per step. It overwrites {@code keys}. */
+    final void addDocuments(DocumentBatch batch, Column column, int[] keys, int valueCount) throws IOException {
+        int[] positions = column.positions;
+        int[] buckets = keys;
+        if (!topLevel) {
+            for (int index = 0; index < valueCount; index++) {
+                buckets[index] =
+                        keys[index] == NO_KEY ? NO_KEY : getNestedBucket(batch.buckets[positions[index]], keys[index]);
+            }
+        }
+        int lowestBucket = 0;
+        int highestBucket = 0;
+        for (int index = 0; index < valueCount; index++) {
+            lowestBucket = Math.min(lowestBucket, buckets[index]);
+            highestBucket = Math.max(highestBucket, buckets[index]);
+        }
+        addCount(highestBucket, 0);
+        long[] counts = documentCounts;
+        for (int index = 0; index < valueCount; index++) {
+            if (buckets[index] != NO_KEY) {
+                counts[buckets[index]]++;
+            }
+        }
+        if (childBatch == null) {
+            return;
+        }
+        if (column.isDense() && lowestBucket != NO_KEY) {
+            System.arraycopy(batch.documents, 0, childBatch.documents, 0, valueCount);
+            System.arraycopy(buckets, 0, childBatch.buckets, 0, valueCount);
+            childBatch.count = valueCount;
+            childBatch.hasDuplicates = batch.hasDuplicates;
+            return;
+        }
+        for (int index = 0; index < valueCount; index++) {
+            if (buckets[index] != NO_KEY) {
+                appendToChildBatch(childBatch, batch.documents[positions[index]], buckets[index]);
+            }
+        }
+    }
 
-private void appendToChildBatch(DocumentBatch output, int document, int bucket) throws IOException {
-output.hasDuplicates |= output.count > 0 && output.documents[output.count - 1] == document;
-output.documents[output.count] = document; output.buckets[output.count++] = bucket;
-if (output.count == DocumentBatch.CAPACITY) { flushChildBatch(output); } }
+    private void appendToChildBatch(DocumentBatch output, int document, int bucket) throws IOException {
+        output.hasDuplicates |= output.count > 0 && output.documents[output.count - 1] == document;
+        output.documents[output.count] = document;
+        output.buckets[output.count++] = bucket;
+        if (output.count == DocumentBatch.CAPACITY) {
+            flushChildBatch(output);
+        }
+    }
 
-private int getNestedBucket(int parentBucket, int key) {
-int slot = 2 * parentBucket;
-if (slot >= recentKeysAndBuckets.length || recentKeysAndBuckets[slot] != key + 1) { rememberNestedBucket(parentBucket, key); }
-return recentKeysAndBuckets[slot + 1]; }
+    private int getNestedBucket(int parentBucket, int key) {
+        int slot = 2 * parentBucket;
+        if (slot >= recentKeysAndBuckets.length || recentKeysAndBuckets[slot] != key + 1) {
+            rememberNestedBucket(parentBucket, key);
+        }
+        return recentKeysAndBuckets[slot + 1];
+    }
 
-private void rememberNestedBucket(int parentBucket, int key) {
-int slot = 2 * parentBucket;
-if (slot + 1 >= recentKeysAndBuckets.length) { recentKeysAndBuckets = Arrays.copyOf(recentKeysAndBuckets, context.reserveGrowth(recentKeysAndBuckets.length, slot + 2, Integer.BYTES)); }
-recentKeysAndBuckets[slot] = key + 1; recentKeysAndBuckets[slot + 1] = getOrCreateNestedBucket(parentBucket, key); }
+    private void rememberNestedBucket(int parentBucket, int key) {
+        int slot = 2 * parentBucket;
+        if (slot + 1 >= recentKeysAndBuckets.length) {
+            recentKeysAndBuckets = Arrays.copyOf(
+                    recentKeysAndBuckets, context.reserveGrowth(recentKeysAndBuckets.length, slot + 2, Integer.BYTES));
+        }
+        recentKeysAndBuckets[slot] = key + 1;
+        recentKeysAndBuckets[slot + 1] = getOrCreateNestedBucket(parentBucket, key);
+    }
 
-private void flushChildBatch(DocumentBatch batch) throws IOException {
+    private void flushChildBatch(DocumentBatch batch) throws IOException {
         context.getShard().getTask().checkActive();
         children.collectBatch(batch);
         batch.count = 0;

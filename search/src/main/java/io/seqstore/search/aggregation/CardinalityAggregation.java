@@ -1,7 +1,5 @@
 package io.seqstore.search.aggregation;
 
-import org.apache.lucene.util.FixedBitSet;
-import io.seqstore.search.query.SegmentMatches;
 import com.carrotsearch.hppc.LongHashSet;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -10,12 +8,14 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code cardinality} aggregation: a set of 64-bit hashes up to {@code precision_threshold}, then a sketch. */
@@ -51,16 +51,25 @@ final class CardinalityAggregation implements Aggregation {
             }
 
             // Terms are much cheaper to read in order than at random.
-@Override public void collectSegment(SegmentMatches matches) throws IOException {
-if (!type.isBinary()) { matches.forEachBatch(this::collectBatch); return; }
-FixedBitSet ordinals = new FixedBitSet(column.getOrdinalCount());
-matches.forEachBatch(batch -> { for (int index = column.readValues(batch) - 1; index >= 0; index--) { ordinals.set((int) column.values[index]); } });
-Result result = results.getOrCreate(0);
-long previousBytes = result.getHeapBytes();
-ordinals.forEach(0, ordinals.length(), 0, ordinal -> result.addHash(hashOrdinal(ordinal)));
-context.reserveBytes(result.getHeapBytes() - previousBytes); }
+            @Override
+            public void collectSegment(SegmentMatches matches) throws IOException {
+                if (!type.isBinary()) {
+                    matches.forEachBatch(this::collectBatch);
+                    return;
+                }
+                FixedBitSet ordinals = new FixedBitSet(column.getOrdinalCount());
+                matches.forEachBatch(batch -> {
+                    for (int index = column.readValues(batch) - 1; index >= 0; index--) {
+                        ordinals.set((int) column.values[index]);
+                    }
+                });
+                Result result = results.getOrCreate(0);
+                long previousBytes = result.getHeapBytes();
+                ordinals.forEach(0, ordinals.length(), 0, ordinal -> result.addHash(hashOrdinal(ordinal)));
+                context.reserveBytes(result.getHeapBytes() - previousBytes);
+            }
 
-@Override
+            @Override
             void addValues(Result result, int start, int end) throws IOException {
                 long previousBytes = result.getHeapBytes();
                 for (int index = start; index < end; index++) {

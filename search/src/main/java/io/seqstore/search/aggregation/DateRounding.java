@@ -79,9 +79,11 @@ final class DateRounding {
         return text.startsWith("-") ? -millis : millis;
     }
 
-    boolean hasEqualWidths() { return intervalMonths == 0 && rules.isFixedOffset(); }
+    boolean hasEqualWidths() {
+        return intervalMonths == 0 && rules.isFixedOffset();
+    }
 
-long getOffsetMillis() {
+    long getOffsetMillis() {
         return offsetMillis;
     }
 

@@ -1,7 +1,5 @@
 package io.seqstore.search.aggregation;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -10,16 +8,18 @@ import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a histogram. Log timestamps are nearly sorted, so it remembers the value ranges of the last two buckets. */
 final class HistogramAggregator extends BucketAggregator {
-    
 
-    private static final int MAX_RUNS_PER_BATCH = 8; private static final int CACHE_SIZE = 1024;
+    private static final int MAX_RUNS_PER_BATCH = 8;
+    private static final int CACHE_SIZE = 1024;
 
-/** The column values from {@code first} to {@code last} belong to {@code key}. */
+    /** The column values from {@code first} to {@code last} belong to {@code key}. */
     private record Run(long first, long last, int key) {
         boolean contains(long value) {
             return value >= first && value <= last;
@@ -32,13 +32,17 @@ final class HistogramAggregator extends BucketAggregator {
     private final KeyDictionary dictionary;
     private final double hardMinimum;
     private final double hardMaximum;
-    private final HistogramScale.@Nullable Grid grid; private double[] cachedNumbers = new double[0]; private int[] cachedKeys = new int[0]; private Run currentRun = new Run(0, -1, NO_KEY);
+    private final HistogramScale.@Nullable Grid grid;
+    private double[] cachedNumbers = new double[0];
+    private int[] cachedKeys = new int[0];
+    private Run currentRun = new Run(0, -1, NO_KEY);
     private Run previousRun = currentRun;
 
     HistogramAggregator(HistogramAggregation aggregation, AggregationContext context, boolean topLevel)
             throws IOException {
         super(aggregation.children, context, topLevel);
-        this.aggregation = aggregation; this.grid = aggregation.scale.getGrid();
+        this.aggregation = aggregation;
+        this.grid = aggregation.scale.getGrid();
         this.source = aggregation.options.resolveNumbers(context, aggregation.scale.getKeyType());
         this.column = new Column(source);
         this.dictionary = new KeyDictionary(context, aggregation.scale.getKeyType());
@@ -80,28 +84,57 @@ final class HistogramAggregator extends BucketAggregator {
     void assignKeys(DocumentBatch batch) throws IOException {
         int valueCount = column.readValues(batch);
         int[] keys = getKeyBuffer(valueCount);
-int start = 0;
-for (int runCount = 0; start < valueCount && (grid == null || runCount < MAX_RUNS_PER_BATCH); runCount++) { int end = findRunEnd(start, valueCount); Arrays.fill(keys, start, end, currentRun.key); start = end; }
-if (grid != null && start < valueCount) { assignKeysByGrid(grid, keys, start, valueCount); }
-// A document's values are sorted, so those of one bucket are adjacent.
-for (int index = valueCount - 1; !column.isDense() && index > 0; index--) { if (keys[index] == keys[index - 1] && column.positions[index] == column.positions[index - 1]) { keys[index] = NO_KEY; } }
-addDocuments(batch, column, keys, valueCount); }
+        int start = 0;
+        for (int runCount = 0; start < valueCount && (grid == null || runCount < MAX_RUNS_PER_BATCH); runCount++) {
+            int end = findRunEnd(start, valueCount);
+            Arrays.fill(keys, start, end, currentRun.key);
+            start = end;
+        }
+        if (grid != null && start < valueCount) {
+            assignKeysByGrid(grid, keys, start, valueCount);
+        }
+        // A document's values are sorted, so those of one bucket are adjacent.
+        for (int index = valueCount - 1; !column.isDense() && index > 0; index--) {
+            if (keys[index] == keys[index - 1] && column.positions[index] == column.positions[index - 1]) {
+                keys[index] = NO_KEY;
+            }
+        }
+        addDocuments(batch, column, keys, valueCount);
+    }
 
-/** For unsorted values: finds each value's bucket number by division, and its key in a direct-mapped cache. */
-private void assignKeysByGrid(HistogramScale.Grid buckets, int[] keys, int start, int end) {
-if (cachedKeys.length == 0) { context.reserveBytes(12L * CACHE_SIZE); cachedKeys = new int[CACHE_SIZE]; cachedNumbers = new double[CACHE_SIZE]; Arrays.fill(cachedNumbers, Double.NaN); }
-ValueType type = source.getType(); long[] values = column.values;
-for (int index = start; index < end; index++) {
-double number = Math.floor((type.toDouble(values[index]) - buckets.origin()) / buckets.interval());
-int slot = (int) (((long) number) & (CACHE_SIZE - 1));
-if (cachedNumbers[slot] != number) { cachedNumbers[slot] = number; cachedKeys[slot] = computeRun(values[index]).key; }
-keys[index] = cachedKeys[slot]; } }
+    /** For unsorted values: finds each value's bucket number by division, and its key in a direct-mapped cache. */
+    private void assignKeysByGrid(HistogramScale.Grid buckets, int[] keys, int start, int end) {
+        if (cachedKeys.length == 0) {
+            context.reserveBytes(12L * CACHE_SIZE);
+            cachedKeys = new int[CACHE_SIZE];
+            cachedNumbers = new double[CACHE_SIZE];
+            Arrays.fill(cachedNumbers, Double.NaN);
+        }
+        ValueType type = source.getType();
+        long[] values = column.values;
+        for (int index = start; index < end; index++) {
+            double number = Math.floor((type.toDouble(values[index]) - buckets.origin()) / buckets.interval());
+            int slot = (int) (((long) number) & (CACHE_SIZE - 1));
+            if (cachedNumbers[slot] != number) {
+                cachedNumbers[slot] = number;
+                cachedKeys[slot] = computeRun(values[index]).key;
+            }
+            keys[index] = cachedKeys[slot];
+        }
+    }
 
-/** Makes the run of the value at {@code start} current, and returns the index of the first later value outside it. */
-private int findRunEnd(int start, int valueCount) { long[] values = column.values; Run run = findRun(values[start]); int end = start + 1;
-while (end < valueCount && run.contains(values[end])) { end++; } return end; }
+    /** Makes the run of the value at {@code start} current, and returns the index of the first later value outside it. */
+    private int findRunEnd(int start, int valueCount) {
+        long[] values = column.values;
+        Run run = findRun(values[start]);
+        int end = start + 1;
+        while (end < valueCount && run.contains(values[end])) {
+            end++;
+        }
+        return end;
+    }
 
-private Run findRun(long value) {
+    private Run findRun(long value) {
         if (!currentRun.contains(value)) {
             Run run = previousRun.contains(value) ? previousRun : computeRun(value);
             previousRun = currentRun;

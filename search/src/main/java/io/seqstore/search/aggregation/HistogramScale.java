@@ -1,11 +1,11 @@
 package io.seqstore.search.aggregation;
 
-import org.jspecify.annotations.Nullable;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.ValueType;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Maps values to the keys of a histogram. Keys are encoded as column values of {@link #getKeyType}, so they sort as longs. */
 interface HistogramScale {
@@ -19,11 +19,12 @@ interface HistogramScale {
 
     long getNextKey(long key);
 
-/** Buckets of equal width, one of which starts at {@code origin}. */
-record Grid(double origin, double interval) {}
+    /** Buckets of equal width, one of which starts at {@code origin}. */
+    record Grid(double origin, double interval) {}
 
-/** Returns null if the buckets differ in width. */
-@Nullable Grid getGrid();
+    /** Returns null if the buckets differ in width. */
+    @Nullable
+    Grid getGrid();
 
     /** Returns the key for one end of {@code extended_bounds}. */
     long getExtendedKey(double bound);
@@ -52,7 +53,10 @@ record Grid(double origin, double interval) {}
             return ValueType.DOUBLE;
         }
 
-@Override public Grid getGrid() { return new Grid(offset, interval); }
+        @Override
+        public Grid getGrid() {
+            return new Grid(offset, interval);
+        }
 
         @Override
         public long getKey(ValueType type, long encodedValue) {
@@ -87,7 +91,13 @@ record Grid(double origin, double interval) {}
             return ValueType.DATE;
         }
 
-@Override public @Nullable Grid getGrid() { long origin = rounding.getBucketStart(0); return rounding.hasEqualWidths() ? new Grid((double) origin, (double) (rounding.getNextBoundary(0) - origin)) : null; }
+        @Override
+        public @Nullable Grid getGrid() {
+            long origin = rounding.getBucketStart(0);
+            return rounding.hasEqualWidths()
+                    ? new Grid((double) origin, (double) (rounding.getNextBoundary(0) - origin))
+                    : null;
+        }
 
         @Override
         public long getKey(ValueType type, long encodedValue) {

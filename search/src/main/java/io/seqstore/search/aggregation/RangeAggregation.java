@@ -87,6 +87,9 @@ final class RangeAggregation implements Aggregation {
                 Arrays.fill(lastPositions, -1);
                 int valueCount = column.readValues(batch);
                 for (int index = 0; index < valueCount; index++) {
+                    if (index % DocumentBatch.CAPACITY == 0) {
+                        context.getShard().getTask().checkActive();
+                    }
                     double value = type.toDouble(column.values[index]);
                     int position = column.positions[index];
                     for (Range range : ranges) {

@@ -22,6 +22,4 @@ public final class ShardAggregator {
     public AggregationResults buildResults() throws IOException {
         return group.buildResults(0);
     }
-
-    
 }

@@ -93,15 +93,25 @@ final class TermsAggregator extends BucketAggregator {
 
     @Override
     void assignKeys(DocumentBatch batch) throws IOException {
-int valueCount = column.readValues(batch);
-int[] keys = getKeyBuffer(valueCount);
-long[] values = column.values;
-boolean isBinary = source.getType().isBinary();
-for (int index = 0; index < valueCount; index++) { int knownKey = isBinary ? keysByOrdinal[(int) values[index]] - 1 : NO_KEY; keys[index] = knownKey != NO_KEY ? knownKey : getKey(values[index]); }
-if (!column.isDense() || !excludedKeys.isEmpty()) { for (int index = 0; index < valueCount; index++) { if (column.isRepeatedValue(index) || excludedKeys.get(keys[index])) { keys[index] = NO_KEY; } } }
-addDocuments(batch, column, keys, valueCount); }
+        int valueCount = column.readValues(batch);
+        int[] keys = getKeyBuffer(valueCount);
+        long[] values = column.values;
+        boolean isBinary = source.getType().isBinary();
+        for (int index = 0; index < valueCount; index++) {
+            int knownKey = isBinary ? keysByOrdinal[(int) values[index]] - 1 : NO_KEY;
+            keys[index] = knownKey != NO_KEY ? knownKey : getKey(values[index]);
+        }
+        if (!column.isDense() || !excludedKeys.isEmpty()) {
+            for (int index = 0; index < valueCount; index++) {
+                if (column.isRepeatedValue(index) || excludedKeys.get(keys[index])) {
+                    keys[index] = NO_KEY;
+                }
+            }
+        }
+        addDocuments(batch, column, keys, valueCount);
+    }
 
-private int getKey(long value) throws IOException {
+    private int getKey(long value) throws IOException {
         if (!source.getType().isBinary()) {
             return applyKeyFilters(dictionary.addNumber(value));
         }

@@ -36,7 +36,8 @@ public final class QueryPhase {
 
     /** If this throws, the shard has contributed nothing, or {@link #getResult} throws too. */
     public void searchShard(int shardIndex, SearchView view, IndexMetadata index) throws IOException {
-        try (QueryContext context = new QueryContext(view, index, source.nowMillis(), task, new FieldErrors())) { ShardAggregator aggregator = new ShardAggregator(source.aggregations(), context);
+        try (QueryContext context = new QueryContext(view, index, source.nowMillis(), task, new FieldErrors())) {
+            ShardAggregator aggregator = new ShardAggregator(source.aggregations(), context);
             HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
             TopHits topHits = source.size() == 0
                     ? null

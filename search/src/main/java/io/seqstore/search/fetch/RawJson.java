@@ -1,8 +1,8 @@
 package io.seqstore.search.fetch;
 
-import io.seqstore.search.query.SearchTask;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.Json;
+import io.seqstore.search.query.SearchTask;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,10 +25,14 @@ public final class RawJson {
     }
 
     /** Returns a JSON object, whose heap use stays reserved in {@code task}. The generator supports {@link #writeValue}. */
-public static byte[] renderObject(SearchTask task, FieldWriter writer) throws IOException {
-ByteArrayOutputStream output = new ByteArrayOutputStream() { @Override public synchronized void write(byte[] bytes, int offset, int length) {
-task.reserveBytes(3L * length); // The buffer grows by doubling, and is copied at the end.
-super.write(bytes, offset, length); } };
+    public static byte[] renderObject(SearchTask task, FieldWriter writer) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                task.reserveBytes(3L * length); // The buffer grows by doubling, and is copied at the end.
+                super.write(bytes, offset, length);
+            }
+        };
         try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
             generator.writeStartObject();
             writer.writeFields(generator);

@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** Creates the term-level queries. A query on a field with several variants matches in any of them. */
 public final class FieldQueries {
     /** The transition table that one state becomes, after conversion to UTF-8. */
-private static final long AUTOMATON_STATE_BYTES = 1024;
+    private static final long AUTOMATON_STATE_BYTES = 1024;
 
-private FieldQueries() {}
+    private FieldQueries() {}
 
     /**
      * @param lenient whether a value that does not fit the field matches nothing instead of being an error
@@ -50,7 +50,10 @@ private FieldQueries() {}
                     context.getFieldErrors().recordValidUse(name);
                 }
             } catch (StoreException error) {
-                if (error.getStatus() != 400) { throw error; } if (!lenient) {
+                if (error.getStatus() != 400) {
+                    throw error;
+                }
+                if (!lenient) {
                     context.reportTypeError(field, name, error);
                 }
                 queries.add(Queries.NONE);
@@ -235,7 +238,8 @@ private FieldQueries() {}
                     "Can only use " + queryType + " queries on keyword and text fields - not on [" + field.getName()
                             + "] which is of type [" + field.getMapping().typeName() + "]");
         }
-        context.reserveBytes(AUTOMATON_STATE_BYTES * automaton.getNumStates()); context.recordHighlight(highlight -> {
+        context.reserveBytes(AUTOMATON_STATE_BYTES * automaton.getNumStates());
+        context.recordHighlight(highlight -> {
             ByteRunAutomaton matcher = new ByteRunAutomaton(automaton);
             highlight.addTerms(field, term -> matcher.run(term.bytes, term.offset, term.length));
         });

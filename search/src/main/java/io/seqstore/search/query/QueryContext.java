@@ -8,7 +8,6 @@ import io.seqstore.search.index.SearchView;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexSearcher;
@@ -20,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One search on one shard. Closing it releases the heap that was reserved for the shard. Not thread-safe. */
 public final class QueryContext implements AutoCloseable {
-private static final long RESERVATION_STEP_BYTES = 64 * 1024; private static final long CLAUSE_BYTES = 2048;
+    private static final long RESERVATION_STEP_BYTES = 64 * 1024;
+    private static final long CLAUSE_BYTES = 2048;
 
     static {
         IndexSearcher.setMaxClauseCount(Queries.MAX_CLAUSE_COUNT);
@@ -31,7 +31,9 @@ private static final long RESERVATION_STEP_BYTES = 64 * 1024; private static fin
     private final long nowMillis;
     private final SearchTask task;
     private final FieldErrors fieldErrors;
-    private int clauseCount; private long usedBytes; private long reservedBytes;
+    private int clauseCount;
+    private long usedBytes;
+    private long reservedBytes;
     private @Nullable HighlightTerms highlightTerms;
     private @Nullable DocumentBatch scratchBatch;
 
@@ -45,15 +47,31 @@ private static final long RESERVATION_STEP_BYTES = 64 * 1024; private static fin
     }
 
     /** Builds a query, which adds the terms that it matches to {@code terms}. */
-public Query buildQuery(QueryDefinition definition, @Nullable HighlightTerms terms) {
-HighlightTerms enclosingTerms = highlightTerms; highlightTerms = terms;
-try { return definition.toQuery(this); } finally { highlightTerms = enclosingTerms; } }
+    public Query buildQuery(QueryDefinition definition, @Nullable HighlightTerms terms) {
+        HighlightTerms enclosingTerms = highlightTerms;
+        highlightTerms = terms;
+        try {
+            return definition.toQuery(this);
+        } finally {
+            highlightTerms = enclosingTerms;
+        }
+    }
 
-/** Call before allocating. A negative {@code byteCount} makes room for later allocations. */
-public void reserveBytes(long byteCount) { usedBytes += byteCount;
-if (usedBytes > reservedBytes) { long stepBytes = usedBytes - reservedBytes + RESERVATION_STEP_BYTES; task.checkActive(); task.reserveBytes(stepBytes); reservedBytes += stepBytes; } }
+    /** Call before allocating. A negative {@code byteCount} makes room for later allocations. */
+    public void reserveBytes(long byteCount) {
+        usedBytes += byteCount;
+        if (usedBytes > reservedBytes) {
+            long stepBytes = usedBytes - reservedBytes + RESERVATION_STEP_BYTES;
+            task.checkActive();
+            task.reserveBytes(stepBytes);
+            reservedBytes += stepBytes;
+        }
+    }
 
-@Override public void close() { task.releaseBytes(reservedBytes); }
+    @Override
+    public void close() {
+        task.releaseBytes(reservedBytes);
+    }
 
     void recordHighlight(Consumer<HighlightTerms> recorder) {
         if (highlightTerms != null) {
@@ -64,7 +82,11 @@ if (usedBytes > reservedBytes) { long stepBytes = usedBytes - reservedBytes + RE
     /** Enforces the clause limit while a query is built: a text times a field pattern can expand to millions. */
     void countClauses(int count) {
         task.checkActive();
-        clauseCount += count; if (clauseCount > Queries.MAX_CLAUSE_COUNT) { throw new IndexSearcher.TooManyClauses(); } reserveBytes(count * CLAUSE_BYTES);
+        clauseCount += count;
+        if (clauseCount > Queries.MAX_CLAUSE_COUNT) {
+            throw new IndexSearcher.TooManyClauses();
+        }
+        reserveBytes(count * CLAUSE_BYTES);
     }
 
     public SearchView getView() {

@@ -116,7 +116,13 @@ public final class QueryParser {
         return context -> {
             BooleanQuery.Builder builder = new BooleanQuery.Builder();
             clauses.forEach((occur, definitions) -> {
-                for (QueryDefinition definition : definitions) { builder.add(occur == BooleanClause.Occur.MUST_NOT ? context.buildQuery(definition, null) : definition.toQuery(context), occur); }
+                for (QueryDefinition definition : definitions) {
+                    builder.add(
+                            occur == BooleanClause.Occur.MUST_NOT
+                                    ? context.buildQuery(definition, null)
+                                    : definition.toQuery(context),
+                            occur);
+                }
             });
             BooleanQuery query = builder.build();
             return query.clauses().isEmpty()
@@ -178,14 +184,16 @@ public final class QueryParser {
         }
         fields.getChoice("rewrite", "constant_score", "constant_score_blended");
         Function<String, Automaton> compiler = switch (type) {
-                    case "term" -> text -> TermPatterns.compileWildcard(TermPatterns.escapeWildcard(text), true);
-                    case "prefix" -> text -> TermPatterns.compilePrefix(text, ignoreCase);
-                    case "wildcard" -> text -> TermPatterns.compileWildcard(text, ignoreCase);
-                    default -> {
-                        fields.ignoreKeys("max_determinized_states");
-                        int flags = fields.getParsed(
-                                "flags", TermPatterns.parseRegexpFlags("ALL"), TermPatterns::parseRegexpFlags);
-                        yield text -> TermPatterns.compileRegexp(text, flags, ignoreCase); } };
+            case "term" -> text -> TermPatterns.compileWildcard(TermPatterns.escapeWildcard(text), true);
+            case "prefix" -> text -> TermPatterns.compilePrefix(text, ignoreCase);
+            case "wildcard" -> text -> TermPatterns.compileWildcard(text, ignoreCase);
+            default -> {
+                fields.ignoreKeys("max_determinized_states");
+                int flags =
+                        fields.getParsed("flags", TermPatterns.parseRegexpFlags("ALL"), TermPatterns::parseRegexpFlags);
+                yield text -> TermPatterns.compileRegexp(text, flags, ignoreCase);
+            }
+        };
         return context -> FieldQueries.createPatternQuery(context, field, type, value.asText(), compiler);
     }
 

@@ -1,12 +1,12 @@
 package io.seqstore.search.query;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldKind;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.Query;
@@ -78,8 +78,9 @@ record QueryStringOptions(
             String type,
             String pattern,
             Function<String, Automaton> compiler) {
-        Map<String, Automaton> compiledPatterns = new HashMap<>(); Function<String, Automaton> automata = normalized -> compiledPatterns.computeIfAbsent(normalized, compiler);
-var _ = automata.apply(pattern); // An invalid pattern is an error even in a lenient query.
+        Map<String, Automaton> compiledPatterns = new HashMap<>();
+        Function<String, Automaton> automata = normalized -> compiledPatterns.computeIfAbsent(normalized, compiler);
+        var _ = automata.apply(pattern); // An invalid pattern is an error even in a lenient query.
 
         return fields.combineFields(
                 context,

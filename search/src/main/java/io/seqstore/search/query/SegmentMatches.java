@@ -198,14 +198,23 @@ public final class SegmentMatches {
             }
             int[] documents = context.getScratchBatch().documents;
             for (int length = stream.intoArray(documents); length > 0; length = stream.intoArray(documents)) {
-                setBits(bits.getBits(), documents, length); matchCount += length; } }
+                setBits(bits.getBits(), documents, length);
+                matchCount += length;
+            }
+        }
 
-/** Accumulates each word in a register, because consecutive updates of one word in memory wait for each other. */
-private void setBits(long[] words, int[] documents, int length) {
-int wordIndex = (documents[0] - offset) >>> 6; long word = words[wordIndex];
-for (int index = 0; index < length; index++) { int bit = documents[index] - offset;
-long sameWordMask = ((bit >>> 6) - wordIndex - 1) >> 31;
-word = (word & sameWordMask) | (1L << bit); wordIndex = bit >>> 6; words[wordIndex] = word; } }
+        /** Accumulates each word in a register, because consecutive updates of one word in memory wait for each other. */
+        private void setBits(long[] words, int[] documents, int length) {
+            int wordIndex = (documents[0] - offset) >>> 6;
+            long word = words[wordIndex];
+            for (int index = 0; index < length; index++) {
+                int bit = documents[index] - offset;
+                long sameWordMask = ((bit >>> 6) - wordIndex - 1) >> 31;
+                word = (word & sameWordMask) | (1L << bit);
+                wordIndex = bit >>> 6;
+                words[wordIndex] = word;
+            }
+        }
     }
 
     private final class BatchCollector implements LeafCollector {

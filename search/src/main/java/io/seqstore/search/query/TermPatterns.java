@@ -4,9 +4,6 @@ import io.seqstore.common.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
@@ -28,8 +25,6 @@ public final class TermPatterns {
     static String escapeWildcard(String text) {
         return text.replaceAll("[*?\\\\]", "\\\\$0");
     }
-
-    
 
     static Automaton compilePrefix(String prefix, boolean ignoreAsciiCase) {
         return compileWildcard(escapeWildcard(prefix) + "*", ignoreAsciiCase);

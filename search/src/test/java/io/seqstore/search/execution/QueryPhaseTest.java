@@ -28,7 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class QueryPhaseTest { private static final long BUDGET_BYTES = 10 << 20;
+class QueryPhaseTest {
+    private static final long BUDGET_BYTES = 10 << 20;
     private static final IndexMetadata INDEX =
             new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of("{}"));
 
@@ -79,7 +80,8 @@ class QueryPhaseTest { private static final long BUDGET_BYTES = 10 << 20;
     }
 
     private static JsonNode renderAggregations(QueryResult result) throws IOException {
-        return Json.MAPPER.readTree(RawJson.renderObject(new SearchTask(new SearchTask.Budget(BUDGET_BYTES), Duration.ofMinutes(1)), 
+        return Json.MAPPER.readTree(RawJson.renderObject(
+                new SearchTask(new SearchTask.Budget(BUDGET_BYTES), Duration.ofMinutes(1)),
                 generator -> result.getAggregations().renderFields(new RenderContext(generator, false))));
     }
 
@@ -95,7 +97,8 @@ class QueryPhaseTest { private static final long BUDGET_BYTES = 10 << 20;
     @Test
     void combinesShardsWhoseDynamicTypesDiffer() throws IOException {
         addShard("{'value':1}", "{'value':2.5}");
-        addShard("{'value':1.0}"); addShard("{'value':'unknown'}", "{'value':4}");
+        addShard("{'value':1.0}");
+        addShard("{'value':'unknown'}", "{'value':4}");
         addShard("{'other':1}");
         assertThat(runAggregation("null", "{'sum':{'field':'value'}}")
                         .get("value")
@@ -211,18 +214,28 @@ class QueryPhaseTest { private static final long BUDGET_BYTES = 10 << 20;
                         error -> assertThat(error.getStatus()).isEqualTo(expectedStatus));
     }
 
-    @Test void computesPercentilesAndCardinality() throws IOException {
-for (int shard = 0; shard < 2; shard++) { addShard(IntStream.iterate(shard, value -> value + 2).limit(10_000).mapToObj(value -> "{'value':" + value + ",'name':'n" + value + "'}").toArray(String[]::new)); }
-String fewValues = "{'range':{'value':{'lt':1000}}}";
-String percentiles = "{'percentiles':{'field':'value','percents':[50,100]}}";
-String cardinality = "{'cardinality':{'field':'name.keyword'}}";
-assertThat(runAggregation(fewValues, percentiles).at("/values/50.0").asDouble()).isEqualTo(499.5);
-assertThat(runAggregation("null", percentiles).at("/values/50.0").asDouble()).isBetween(9900.0, 10_100.0);
-assertThat(runAggregation("null", percentiles).at("/values/100.0").asDouble()).isEqualTo(19_999);
-assertThat(runAggregation(fewValues, cardinality).get("value").asInt()).isEqualTo(1000);
-assertThat(runAggregation("null", cardinality).get("value").asInt()).isBetween(19_600, 20_400); }
+    @Test
+    void computesPercentilesAndCardinality() throws IOException {
+        for (int shard = 0; shard < 2; shard++) {
+            addShard(IntStream.iterate(shard, value -> value + 2)
+                    .limit(10_000)
+                    .mapToObj(value -> "{'value':" + value + ",'name':'n" + value + "'}")
+                    .toArray(String[]::new));
+        }
+        String fewValues = "{'range':{'value':{'lt':1000}}}";
+        String percentiles = "{'percentiles':{'field':'value','percents':[50,100]}}";
+        String cardinality = "{'cardinality':{'field':'name.keyword'}}";
+        assertThat(runAggregation(fewValues, percentiles).at("/values/50.0").asDouble())
+                .isEqualTo(499.5);
+        assertThat(runAggregation("null", percentiles).at("/values/50.0").asDouble())
+                .isBetween(9900.0, 10_100.0);
+        assertThat(runAggregation("null", percentiles).at("/values/100.0").asDouble())
+                .isEqualTo(19_999);
+        assertThat(runAggregation(fewValues, cardinality).get("value").asInt()).isEqualTo(1000);
+        assertThat(runAggregation("null", cardinality).get("value").asInt()).isBetween(19_600, 20_400);
+    }
 
-@Test
+    @Test
     void enforcesLimits() throws IOException {
         addShard(IntStream.range(0, 30_000)
                 .mapToObj(id -> "{'id':" + id + ",'a':'x','b':'y'}")
@@ -233,8 +246,15 @@ assertThat(runAggregation("null", cardinality).get("value").asInt()).isBetween(1
                 "[4096] clauses");
         assertRefused("{'query':{'query_string':{'query':'" + "(".repeat(20_000) + "'}}}", 400, "parentheses");
         assertRefused("{'query':" + "{'bool':{'must':".repeat(40) + "[]" + "}}".repeat(40) + "}", 400, "nested deeper");
-assertRefused("{'aggs':{'a':{'histogram':{'field':'absent','interval':1,'extended_bounds':{'min':0,'max':60000}},'aggs':{'" + "long name".repeat(100) + "':{'min':{'field':'id'}}}}}}", 429, "search.memory_limit");
-assertRefused("{'query':{'query_string':{'query':'" + "a:/.*a.{8}/ ".repeat(2000) + "','lenient':true}}}", 429, "search.memory_limit");
+        assertRefused(
+                "{'aggs':{'a':{'histogram':{'field':'absent','interval':1,'extended_bounds':{'min':0,'max':60000}},'aggs':{'"
+                        + "long name".repeat(100) + "':{'min':{'field':'id'}}}}}}",
+                429,
+                "search.memory_limit");
+        assertRefused(
+                "{'query':{'query_string':{'query':'" + "a:/.*a.{8}/ ".repeat(2000) + "','lenient':true}}}",
+                429,
+                "search.memory_limit");
         assertRefused(
                 "{'aggs':{'a':{'terms':{'field':'id','size':30000},'aggs':{'b':{'terms':{'field':'id'}}}}}}",
                 429,

@@ -27,7 +27,7 @@ record RandomAggregations(RandomValues values, RandomQueries queries) {
         }
         String definition = switch (values.nextInt(9)) {
             case 0, 1, 2 -> createTerms();
-            case 3, 4 -> createDateHistogram(isTopLevel && depth == 0);
+            case 3, 4 -> createDateHistogram(isTopLevel, isTopLevel && depth == 0);
             case 5 -> createHistogram();
             case 6 -> createRange();
             case 7 ->
@@ -88,7 +88,9 @@ record RandomAggregations(RandomValues values, RandomQueries queries) {
                 + "}";
     }
 
-    private String createDateHistogram(boolean allowsManyBuckets) {
+    private String createDateHistogram(boolean isTopLevel, boolean allowsManyBuckets) {
+        // OpenSearch applies the offset twice inside an empty parent bucket.
+        String offset = isTopLevel ? values.nextOption("offset", "\"+6h\"", "\"-20m\"") : "";
         String interval = allowsManyBuckets
                 ? values.selectOne(
                         "\"calendar_interval\":\"hour\"",
@@ -104,7 +106,7 @@ record RandomAggregations(RandomValues values, RandomQueries queries) {
                         "\"fixed_interval\":\"30d\"");
         return "\"date_histogram\":{\"field\":\"" + queries.selectDateField().name() + "\"," + interval
                 + values.nextTimeZone()
-                + values.nextOption("offset", "\"+6h\"", "\"-20m\"")
+                + offset
                 + values.nextOption("format", "\"epoch_millis\"", "\"yyyy-MM-dd HH:mm XXX\"")
                 + createHistogramOptions("{\"min\":1698000000000,\"max\":1714000000000}") + "}";
     }

@@ -1,12 +1,15 @@
 package io.seqstore.tests.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -30,8 +33,27 @@ class SearchApiIT {
     }
 
     /** Every search above, whether it succeeded, failed or timed out, must have released its views and memory. */
-@AfterAll static void checkReleaseAndStopCluster() { try (TestCluster stopping = cluster) { for (String nodeName : stopping.getDataNodeNames()) {
-Polling.waitUntil(nodeName + " holds no search state", () -> stopping.getClient(nodeName).get("/metrics").text().lines().toList().containsAll(List.of("seqstore_search_open_contexts 0.0", "seqstore_search_memory_bytes 0.0"))); } } }
+    @AfterAll
+    static void checkReleaseAndStopCluster() {
+        try (TestCluster stopping = cluster) {
+            waitForRelease(stopping);
+        }
+    }
+
+    private static void waitForRelease(TestCluster target) {
+        List<String> expectedLines = List.of("seqstore_search_open_contexts 0.0", "seqstore_search_memory_bytes 0.0");
+        for (String nodeName : target.getDataNodeNames()) {
+            Polling.waitUntil(
+                    nodeName + " holds no search state",
+                    Duration.ofSeconds(20),
+                    () -> target.getClient(nodeName)
+                            .get("/metrics")
+                            .text()
+                            .lines()
+                            .toList()
+                            .containsAll(expectedLines));
+        }
+    }
 
     @Test
     void answersGrafanaRequestSequence() {
@@ -175,6 +197,20 @@ Polling.waitUntil(nodeName + " holds no search state", () -> stopping.getClient(
                         .path("num_freed")
                         .asInt())
                 .isEqualTo(3);
+    }
+
+    /** Uncancelled, the search would make 180 billion comparisons. */
+    @Test
+    void cancelsSearchWhenClientDisconnects() {
+        JsonClient client = cluster.getClient();
+        SampleLogs.createIndex(cluster, "slow", "{\"number_of_shards\":1}", 0, 1);
+        String item = "{\"index\":{}}\n{\"values\":[" + "1,".repeat(999) + "1]}\n";
+        client.post("/slow/_bulk?refresh=true", item.repeat(3000)).requireSuccess();
+        Map<String, ?> ranges = Map.of("field", "values", "ranges", Collections.nCopies(60_000, Map.of("to", 0)));
+        Map<String, ?> body = Map.of("aggs", Map.of("slow", Map.of("range", ranges)));
+        assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(2)).post("/slow/_search", body))
+                .hasMessageContaining("timed out");
+        waitForRelease(cluster);
     }
 
     @Test

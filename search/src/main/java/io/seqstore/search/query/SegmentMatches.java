@@ -209,7 +209,7 @@ public final class SegmentMatches {
             long word = words[wordIndex];
             for (int index = 0; index < length; index++) {
                 int bit = documents[index] - offset;
-                long sameWordMask = ((bit >>> 6) - wordIndex - 1) >> 31;
+                long sameWordMask = ((bit >>> 6) - wordIndex - 1L) >> 63;
                 word = (word & sameWordMask) | (1L << bit);
                 wordIndex = bit >>> 6;
                 words[wordIndex] = word;

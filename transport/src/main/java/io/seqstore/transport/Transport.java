@@ -76,12 +76,9 @@ public final class Transport implements AutoCloseable {
         clusterName = settings.get(NodeSettings.CLUSTER_NAME);
         nodeName = settings.get(NodeSettings.NODE_NAME);
         controlGroup = createGroup("control-io", 1);
-        sharedGroup = createGroup(
-                "io", Integer.getInteger("x.io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16)));
+        sharedGroup = createGroup("io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16));
         // Few threads, because waking one costs more than the work per batch. See journal/040-shard-threads.md.
-        dataGroup = Boolean.getBoolean("x.same")
-                ? sharedGroup
-                : createGroup("data-io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16));
+        dataGroup = createGroup("data-io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16));
         localDeliveryLoop = sharedGroup.next();
         Endpoint bindEndpoint =
                 new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));

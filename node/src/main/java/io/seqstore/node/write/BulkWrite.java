@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The items of one client request, grouped by shard as they are added. Not thread-safe. */
 public final class BulkWrite {
-    private static final boolean SCATTER = Boolean.getBoolean("x.scatter");
-
     /** The last group of each shard. The key of generated ids has the shard number {@link ItemGroup#ANY_SHARD}. */
     private final Map<ShardId, ItemGroup> openGroups = new HashMap<>();
 
@@ -34,7 +32,7 @@ public final class BulkWrite {
     public int addItem(IndexMetadata index, WriteItem item, byte[] source, int offset, int length) {
         String routingKey = item.routing() != null ? item.routing() : item.id();
         int shardNumber = routingKey == null
-                ? (SCATTER ? itemCount % index.getShardCount() : ItemGroup.ANY_SHARD)
+                ? ItemGroup.ANY_SHARD
                 : ShardRouting.getShardNumber(routingKey, index.getShardCount());
         ItemGroup group = getOpenGroup(index, shardNumber);
         int itemIndex = reserveItem();

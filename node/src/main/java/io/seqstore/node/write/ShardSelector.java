@@ -15,8 +15,6 @@ import java.util.stream.Stream;
  * eighth of each other even if all clients use one node. Thread-safe.
  */
 final class ShardSelector {
-    private static final boolean IGNORE_LOCALITY = Boolean.getBoolean("x.remote");
-
     /** Small requests stay on one shard for this many source bytes, so that concurrent ones can be merged. */
     private static final int TURN_BYTES = 64 * 1024;
 
@@ -50,9 +48,7 @@ final class ShardSelector {
             return (int) (turn % loads.length);
         }
         int shardNumber = findResponsiveShard(current.healthyShards, turn, nowMillis);
-        if (IGNORE_LOCALITY
-                || current.localShards.length == 0
-                || Arrays.binarySearch(current.localShards, shardNumber) >= 0) {
+        if (current.localShards.length == 0 || Arrays.binarySearch(current.localShards, shardNumber) >= 0) {
             return shardNumber;
         }
         // The second term varies which local shard meets which remote one.

@@ -100,7 +100,7 @@ public final class Server implements AutoCloseable {
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
         httpServer =
-                new HttpServer(address, node.getTransport().getEventLoopGroup(), security.createHttpTls(), services);
+                new HttpServer(address, settings.get(NodeSettings.NODE_PROCESSORS), security.createHttpTls(), services);
         lifecycle = new LifecycleService(settings, catalog, rollover);
         node.joinCluster(getHttpEndpoint()).thenRun(() -> membership.complete(true));
         LOGGER.info("node [{}] serves HTTP on {}", node.getName(), getHttpEndpoint());

@@ -121,11 +121,6 @@ public final class Transport implements AutoCloseable {
         return dataGroup;
     }
 
-    /** Returns the I/O threads of the RECOVERY and SEARCH lanes, which other non-blocking work may share. */
-    public EventLoopGroup getEventLoopGroup() {
-        return sharedGroup;
-    }
-
     /** From now on, new connections between this node and one with another cluster uuid are refused. */
     public void setClusterUuid(String uuid) {
         clusterUuid = uuid;

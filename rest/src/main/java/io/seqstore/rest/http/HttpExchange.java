@@ -85,10 +85,23 @@ final class HttpExchange {
                 ? invokeHandler()
                 : CompletableFuture.completedFuture(encoding)
                         .thenComposeAsync(this::decodeAndInvokeHandler, services.workers());
-        return response.thenApply(result -> result.applyFormat(request)).handle((result, failure) -> {
+        return response.thenCompose(this::formatResponse).handle((result, failure) -> {
             services.statistics().activeRequests.decrement();
             return failure == null ? result : RestResponse.ofError(failure);
         });
+    }
+
+    /** Formatting parses the response, which must not occupy the event loop or shard thread that completed it. */
+    private CompletableFuture<RestResponse> formatResponse(RestResponse response) {
+        FilterPath filter = FilterPath.parse(response.isFiltered() ? "" : request.getParameter("filter_path", ""));
+        boolean isPretty = !request.getParameter("pretty", "false").equals("false");
+        if ((!isPretty && filter.includesSubtree())
+                || !response.contentType().equals(RestResponse.JSON_TYPE)
+                || response.length() == 0) {
+            return CompletableFuture.completedFuture(response);
+        }
+        return CompletableFuture.supplyAsync(
+                () -> response.applyFormat(filter, isPretty, request.getBody()), services.workers());
     }
 
     private CompletableFuture<RestResponse> decodeAndInvokeHandler(String encoding) {

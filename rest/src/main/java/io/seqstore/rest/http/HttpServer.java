@@ -7,16 +7,20 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener. */
@@ -26,18 +30,20 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_READ_BYTES = 128 * 1024;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
+    private final EventLoopGroup eventLoops;
     private final ChannelGroup connections;
     private final Channel listener;
 
     /**
      * Binds {@code address} and starts serving.
      *
-     * @param eventLoops owned by the caller
      * @param tls null for plain HTTP
      */
-    public HttpServer(
-            InetSocketAddress address, EventLoopGroup eventLoops, @Nullable SslContext tls, HttpServices services)
+    public HttpServer(InetSocketAddress address, int processorCount, @Nullable SslContext tls, HttpServices services)
             throws IOException {
+        // A busy thread needs no wake-up, so few threads serve small requests faster. See journal/072-http-threads.md.
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                Math.ceilDiv(processorCount, 4), new DefaultThreadFactory("http-io", true), NioIoHandler.newFactory());
         connections = new DefaultChannelGroup(eventLoops.next(), true);
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
@@ -65,6 +71,7 @@ public final class HttpServer implements AutoCloseable {
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bind.isSuccess()) {
+            stopEventLoops();
             throw new IOException(
                     "cannot listen for HTTP on " + address + ": " + bind.cause().getMessage(), bind.cause());
         }
@@ -82,5 +89,12 @@ public final class HttpServer implements AutoCloseable {
         connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.DRAIN_EVENT));
         connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
         connections.close().awaitUninterruptibly();
+        stopEventLoops();
+    }
+
+    private void stopEventLoops() {
+        eventLoops
+                .shutdownGracefully(0, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .awaitUninterruptibly();
     }
 }

@@ -98,16 +98,10 @@ public record RestResponse(
         return new RestResponse(status, contentType, body, length, updated, isFiltered);
     }
 
-    RestResponse applyFormat(RestRequest request) {
-        FilterPath filter =
-                isFiltered ? FilterPath.INCLUDE_ALL : FilterPath.parse(request.getParameter("filter_path", ""));
-        boolean isPretty = !request.getParameter("pretty", "false").equals("false");
-        if ((!isPretty && filter.includesSubtree()) || !contentType.equals(JSON_TYPE) || length == 0) {
-            return this;
-        }
+    RestResponse applyFormat(FilterPath filter, boolean isPretty, RequestBody requestBody) {
         try {
             if (length > MAX_UNCHARGED_BYTES) {
-                request.getBody().reserveMemory((long) RestRequest.TREE_BYTES_PER_JSON_BYTE * length);
+                requestBody.reserveMemory((long) RestRequest.TREE_BYTES_PER_JSON_BYTE * length);
             }
         } catch (StoreException insufficientMemory) {
             // Only indentation is optional. Writes filter their own responses, so an applied write never fails here.

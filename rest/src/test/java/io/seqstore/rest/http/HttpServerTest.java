@@ -3,9 +3,6 @@ package io.seqstore.rest.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
 import java.io.ByteArrayOutputStream;
@@ -20,7 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,7 +30,6 @@ class HttpServerTest {
     private static final String JSON_HEADER = "Content-Type: application/json";
     private static final Pattern CONTENT_LENGTH = Pattern.compile("content-length: (\\d+)");
 
-    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final CompletableFuture<RestResponse> delayedResponse = new CompletableFuture<>();
     private final CompletableFuture<RestRequest> delayedRequest = new CompletableFuture<>();
     private final List<Socket> sockets = new ArrayList<>();
@@ -65,7 +60,7 @@ class HttpServerTest {
         budget = new MemoryBudget(limits.maxInFlightBytes());
         HttpServices services =
                 new HttpServices(router, filter, limits, budget, Thread::startVirtualThread, new HttpStatistics());
-        server = new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), eventLoops, null, services);
+        server = new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null, services);
     }
 
     @AfterEach
@@ -75,7 +70,7 @@ class HttpServerTest {
             socket.close();
         }
         server.close();
-        eventLoops.shutdownGracefully(0, 10, TimeUnit.SECONDS).syncUninterruptibly();
+
         assertThat(budget.getReservedBytes()).isZero();
     }
 

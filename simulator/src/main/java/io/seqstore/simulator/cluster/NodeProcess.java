@@ -145,10 +145,15 @@ public final class NodeProcess {
             return;
         }
         try {
-            step.run();
+            executeStep(target, step);
         } catch (SimulatedNode.ProcessCrash _) {
             node.cutPower();
-            return;
+        }
+    }
+
+    private void executeStep(ShardHost target, Step step) {
+        try {
+            step.run();
         } catch (IOException failure) {
             logFailed = true;
             target.onLogFailure(failure);

@@ -142,7 +142,7 @@ class ShardIndexTest {
     void importsAMergeWhoseBoundariesDiffer() throws IOException {
         try (ShardIndex primary = openIndex("primary");
                 ShardIndex replica = openIndex("replica")) {
-            for (int round = 0; round < 12; round++) {
+            while (!primary.getMerger().needsMerge()) {
                 primary.indexOperations(appendOperations(40));
                 replica.indexOperations(history.getMaxSeqNo() - 15);
             }

@@ -28,11 +28,11 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     @Override
     public BytesConsumer getBytesConsumer(FieldMapping field) {
-        return (BytesConsumer) fields.computeIfAbsent(
-                field.getIndexedName(),
-                _ -> field.kind() == FieldKind.TEXT
-                        ? new TextFieldBuilder(this, field)
-                        : new KeywordFieldBuilder(this));
+        String name = field.getIndexedName();
+        return field.kind() == FieldKind.TEXT
+                ? ((TextFieldBuilder) fields.computeIfAbsent(name, _ -> new TextFieldBuilder(this)))
+                        .createConsumer(field)
+                : (BytesConsumer) fields.computeIfAbsent(name, _ -> new KeywordFieldBuilder(this));
     }
 
     @Override

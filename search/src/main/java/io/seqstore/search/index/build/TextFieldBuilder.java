@@ -23,13 +23,11 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.SmallFloat;
 
 /** Collects a text field, with the positions and norms that Lucene would give it. It has one column value per document. */
-final class TextFieldBuilder extends FieldBuilder implements BytesConsumer {
+final class TextFieldBuilder extends FieldBuilder {
     private static final int MAX_POSITION_AFTER_GAP = 1 << 30;
+    private static final Analyzer STANDARD_ANALYZER = Analyzers.getAnalyzer(Analyzers.STANDARD);
 
     private final TermTable table;
-    private final Analyzer analyzer;
-    private final boolean standard;
-    private final int positionGap;
 
     /** Term ids in document order. A negative entry skips that many positions. */
     private int[] tokens;
@@ -42,18 +40,22 @@ final class TextFieldBuilder extends FieldBuilder implements BytesConsumer {
     private int lastDocument = -1;
     private byte[] paddedTerm = new byte[0];
 
-    TextFieldBuilder(SegmentBuilder segment, FieldMapping field) {
+    TextFieldBuilder(SegmentBuilder segment) {
         super(segment);
         table = new TermTable(buffers);
-        analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
-        standard = field.getAnalyzerName().equals(Analyzers.STANDARD);
-        positionGap = field.getPositionGap();
+
         tokens = buffers.ints.acquireArray(0);
         documentEnds = buffers.ints.acquireArray(0);
     }
 
-    @Override
-    public void accept(byte[] bytes, int offset, int length) {
+    /** The field can have several mappings in one segment, if an explicit one replaces a dynamic one. */
+    BytesConsumer createConsumer(FieldMapping field) {
+        Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
+        int positionGap = field.getPositionGap();
+        return (bytes, offset, length) -> addValue(analyzer, positionGap, bytes, offset, length);
+    }
+
+    private void addValue(Analyzer analyzer, int positionGap, byte[] bytes, int offset, int length) {
         if (lastDocument == segment.getDocumentCount()) {
             skipPositions(positionGap);
         } else {
@@ -62,10 +64,10 @@ final class TextFieldBuilder extends FieldBuilder implements BytesConsumer {
                 documentEnds = buffers.ints.growArray(documentEnds, valueCount);
             }
         }
-        if (standard) {
+        if (analyzer.equals(STANDARD_ANALYZER)) {
             addStandardText(bytes, offset, offset + length);
         } else {
-            addAnalyzedText(bytes, offset, length);
+            addAnalyzedText(analyzer, bytes, offset, length);
         }
         documentEnds[valueCount - 1] = tokenCount;
     }
@@ -80,7 +82,7 @@ final class TextFieldBuilder extends FieldBuilder implements BytesConsumer {
             }
             int count = buffers.tokenizer.tokenizeText(bytes, partStart, partEnd - partStart);
             if (count < 0) {
-                addAnalyzedText(bytes, partStart, partEnd - partStart);
+                addAnalyzedText(STANDARD_ANALYZER, bytes, partStart, partEnd - partStart);
             } else {
                 addTokens(buffers.tokenizer.text, buffers.tokenizer.boundaries, count);
             }
@@ -94,7 +96,7 @@ final class TextFieldBuilder extends FieldBuilder implements BytesConsumer {
         tokenCount += count;
     }
 
-    private void addAnalyzedText(byte[] bytes, int offset, int length) {
+    private void addAnalyzedText(Analyzer analyzer, byte[] bytes, int offset, int length) {
         try (TokenStream stream = analyzer.tokenStream("", new String(bytes, offset, length, UTF_8))) {
             TermToBytesRefAttribute termAttribute = stream.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);

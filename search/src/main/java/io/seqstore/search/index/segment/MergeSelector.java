@@ -12,8 +12,8 @@ public record MergeSelector(long maxSegmentBytes) {
     private static final int MAX_INPUT_COUNT = FieldMerger.MAX_INPUT_COUNT / 2;
     private static final int MIN_GROWTH_FACTOR = 6;
 
-    /** Applies where the next segment would not fit, so that the inputs cannot become part of a better merge. */
-    private static final int MIN_FINAL_GROWTH_FACTOR = 3;
+    /** A segment above this fraction of the size limit is final: one more rewrite would gain too little. */
+    private static final int FINAL_SIZE_DIVISOR = 5;
 
     /** Smaller segments count as this size, because the fixed costs of a merge dominate. */
     private static final long FLOOR_BYTES = 32 << 10;
@@ -33,8 +33,8 @@ public record MergeSelector(long maxSegmentBytes) {
             for (int end = start + 1; end <= limit; end++) {
                 totalBytes += sizes[end - 1];
                 largestBytes = Math.max(largestBytes, sizes[end - 1]);
-                boolean worthwhile = (end - start >= MIN_INPUT_COUNT && totalBytes >= MIN_GROWTH_FACTOR * largestBytes)
-                        || (end == limit && end < sizes.length && totalBytes >= MIN_FINAL_GROWTH_FACTOR * largestBytes)
+                boolean worthwhile = isEfficient(end - start, totalBytes, largestBytes)
+                        || (end == limit && end < sizes.length && totalBytes >= FINAL_SIZE_DIVISOR * largestBytes)
                         || (end - start == 1 && isMostlyDeleted(leaves.get(start)));
                 if (worthwhile
                         && (2 * largestBytes < bestLargestBytes
@@ -57,6 +57,13 @@ public record MergeSelector(long maxSegmentBytes) {
             }
         }
         return List.of();
+    }
+
+    /** Waits for further inputs if they would make the result final. */
+    private boolean isEfficient(int inputCount, long totalBytes, long largestBytes) {
+        long finalBytes = maxSegmentBytes / (FINAL_SIZE_DIVISOR - 1); // The output is smaller than its inputs.
+        boolean canBecomeFinal = totalBytes < finalBytes && totalBytes * MAX_INPUT_COUNT >= finalBytes * inputCount;
+        return inputCount >= MIN_INPUT_COUNT && totalBytes >= MIN_GROWTH_FACTOR * largestBytes && !canBecomeFinal;
     }
 
     private int findWindowEnd(long[] sizes, int start) {

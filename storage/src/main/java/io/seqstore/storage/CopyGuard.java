@@ -81,6 +81,9 @@ final class CopyGuard {
             throw failCopy(requireNonNull(e.getCause()));
         } catch (IOException | CorruptDataException e) {
             throw failCopy(e);
+        } catch (InternalError e) {
+            // The JVM's form of SIGBUS: a mapped page is unreadable, or its file was truncated.
+            throw failCopy(new CorruptDataException("cannot read a mapped file: " + e.getMessage(), e));
         }
         // Closing empties the history, so a result that overlaps it may be wrong.
         checkUsable();

@@ -11,6 +11,7 @@ import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdTable;
+import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WalRecord;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.io.IOException;
@@ -43,6 +44,7 @@ final class CopyLog {
     private long historyId;
     private long term;
     private long maxSeqNo;
+    private long lastRecordEndPosition;
     private volatile long globalCheckpoint;
     private volatile long retentionFloor;
 
@@ -95,6 +97,10 @@ final class CopyLog {
         return pinnedPosition;
     }
 
+    synchronized RecordRange getUnflushedRange() {
+        return new RecordRange(shardId, pinnedPosition, lastRecordEndPosition);
+    }
+
     synchronized long appendBatch(Batch batch) {
         applyBatch(batch);
         return appendRecord(BATCH_RECORD, batch.getBuffer(), batch.getOffset(), batch.getEncodedLength());
@@ -122,6 +128,7 @@ final class CopyLog {
 
     synchronized void replayRecord(WalRecord record, long endPosition) {
         pinPosition(endPosition - 1);
+        lastRecordEndPosition = endPosition;
         WireReader reader = record.openPayload();
         switch (record.type()) {
             case BATCH_RECORD -> applyBatch(Batch.readFrom(reader));
@@ -184,7 +191,8 @@ final class CopyLog {
 
     private long appendRecord(int type, byte[] buffer, int offset, int length) {
         pinPosition(wal.getAppendedPosition());
-        return wal.appendRecord(new WalRecord(shardId, type, buffer, offset, length));
+        lastRecordEndPosition = wal.appendRecord(new WalRecord(shardId, type, buffer, offset, length));
+        return lastRecordEndPosition;
     }
 
     private void pinPosition(long position) {

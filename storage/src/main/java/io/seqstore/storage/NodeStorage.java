@@ -7,9 +7,11 @@ import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.wal.RecordRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -197,12 +199,16 @@ public final class NodeStorage implements CopyStorage, Closeable {
     private void trimLog() throws IOException {
         // Read first: a copy that pins the log after the loop has passed it appends beyond this position.
         long position = getDurablePosition();
+        List<RecordRange> retainedRanges = new ArrayList<>();
         for (StoredCopy copy : copies.values()) {
-            if (!copy.guard.isMarkedCorrupt()) {
+            if (copy.guard.isUsable()) {
                 position = Math.min(position, copy.log.getPinnedPosition());
+            } else if (!copy.guard.isMarkedCorrupt()) {
+                // It cannot flush, yet the next start must recover it: it may be the last in-sync copy.
+                retainedRanges.add(copy.log.getUnflushedRange());
             }
         }
-        context.wal.trimTo(position);
+        context.wal.trimTo(position, retainedRanges);
     }
 
     /** Flushes, so that the next start replays nothing, and closes all files. */

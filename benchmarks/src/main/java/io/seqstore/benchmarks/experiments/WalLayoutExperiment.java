@@ -43,14 +43,14 @@ public final class WalLayoutExperiment {
                 wal.commitThrough(wal.appendRecord(
                         new WalRecord(new ShardId(1, 0), 1, new byte[(int) fileBytes], 0, (int) fileBytes)));
             }
-            wal.trimTo(wal.getDurablePosition());
+            wal.trimTo(wal.getDurablePosition(), List.of());
         }
 
         void commitUntilEnd(Variant variant, Histogram latencyMicros) throws IOException, InterruptedException {
             long nextSyncNanos = System.nanoTime();
             for (PendingAppend append = pendingAppends.take(); append.position >= 0; append = pendingAppends.take()) {
                 if (append.position > wal.getDurablePosition()) {
-                    wal.trimTo(variant.recycleFiles ? wal.getDurablePosition() : 0);
+                    wal.trimTo(variant.recycleFiles ? wal.getDurablePosition() : 0, List.of());
                     LockSupport.parkNanos(nextSyncNanos - System.nanoTime());
                     nextSyncNanos = System.nanoTime() + variant.syncIntervalMillis * 1_000_000L;
                     wal.commitThrough(append.position);

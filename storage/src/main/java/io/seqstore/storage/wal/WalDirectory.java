@@ -7,6 +7,7 @@ import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -28,6 +29,7 @@ final class WalDirectory {
     private final ConcurrentSkipListSet<Long> liveFiles = new ConcurrentSkipListSet<>();
     private final Queue<Long> spareFiles = new ArrayBlockingQueue<>(MAX_SPARE_FILE_COUNT);
     private volatile long firstPosition;
+    private volatile List<RetainedFile> retainedFiles = List.of();
 
     WalDirectory(Disk disk, Path directory, int newSalt) throws IOException {
         this.disk = disk;
@@ -37,12 +39,13 @@ final class WalDirectory {
         Path controlPath = directory.resolve(CONTROL_FILE_NAME);
         if (files.isEmpty() && !disk.exists(controlPath)) {
             format = new WalFormat(newSalt);
-            writeControlFile(0);
+            writeControlFile(0, List.of());
         } else {
             disk.syncDirectory(directory);
             WireReader reader = FileFormat.WAL_CONTROL.readFile(disk, controlPath);
             format = new WalFormat(reader.readInt());
             firstPosition = reader.readLong();
+            retainedFiles = reader.readList(RetainedFile::readFrom);
         }
         liveFiles.addAll(files);
         retireFiles();
@@ -58,17 +61,30 @@ final class WalDirectory {
 
     /** Replays all files and returns the end position of the log. */
     long replayFiles(WalVisitor visitor) throws IOException {
+        for (RetainedFile file : retainedFiles) {
+            WalVisitor restrictedVisitor = file.restrictCorruption(visitor);
+            if (liveFiles.contains(file.startPosition())) {
+                replayFile(restrictedVisitor, file.startPosition(), file.endPosition());
+            } else {
+                restrictedVisitor.onCorruption(null, file.endPosition(), getPath(file.startPosition()) + " is missing");
+            }
+        }
         long position = firstPosition;
-        for (long startPosition : liveFiles) {
+        for (long startPosition : liveFiles.tailSet(firstPosition)) {
             if (startPosition != position) {
                 visitor.onCorruption(null, startPosition, getPath(position) + " is missing");
             }
-            try (DiskFile file = disk.openForWrite(getPath(startPosition))) {
-                position = new WalRecovery(format, visitor, file, getPath(startPosition), startPosition)
-                        .replayFile(Objects.requireNonNullElse(liveFiles.higher(startPosition), -1L));
-            }
+            position = replayFile(
+                    visitor, startPosition, Objects.requireNonNullElse(liveFiles.higher(startPosition), -1L));
         }
         return position;
+    }
+
+    private long replayFile(WalVisitor visitor, long startPosition, long sealedEndPosition) throws IOException {
+        try (DiskFile file = disk.openForWrite(getPath(startPosition))) {
+            return new WalRecovery(format, visitor, file, getPath(startPosition), startPosition)
+                    .replayFile(sealedEndPosition);
+        }
     }
 
     /** Durably adds the file that starts at {@code startPosition}. Everything before that position must be synced. */
@@ -89,11 +105,13 @@ final class WalDirectory {
         return file;
     }
 
-    /** Retires the files that end at or before {@code position}. One thread at a time calls it. */
-    void trimFiles(long position) throws IOException {
+    /** See {@link WriteAheadLog#trimTo}. One thread at a time calls it. */
+    void trimFiles(long position, List<RecordRange> retainedRanges) throws IOException {
         Long newFirstPosition = liveFiles.floor(position);
         if (newFirstPosition != null && newFirstPosition > firstPosition) {
-            writeControlFile(newFirstPosition);
+            List<RetainedFile> newRetainedFiles = selectRetainedFiles(newFirstPosition, retainedRanges);
+            writeControlFile(newFirstPosition, newRetainedFiles);
+            retainedFiles = newRetainedFiles;
             firstPosition = newFirstPosition;
             FaultPoints.hit("wal.trim_committed");
             retireFiles();
@@ -107,8 +125,21 @@ final class WalDirectory {
         }
     }
 
+    private List<RetainedFile> selectRetainedFiles(long newFirstPosition, List<RecordRange> ranges) {
+        List<RetainedFile> files = new ArrayList<>();
+        retainedFiles.forEach(file -> files.add(RetainedFile.of(file.startPosition(), file.endPosition(), ranges)));
+        for (long startPosition : liveFiles.subSet(firstPosition, newFirstPosition)) {
+            files.add(RetainedFile.of(startPosition, Objects.requireNonNull(liveFiles.higher(startPosition)), ranges));
+        }
+        files.removeIf(file -> file.shardIds().isEmpty());
+        return files;
+    }
+
     private void retireFiles() throws IOException {
-        for (Long startPosition : liveFiles.headSet(firstPosition)) {
+        for (long startPosition : liveFiles.headSet(firstPosition)) {
+            if (retainedFiles.stream().anyMatch(file -> file.startPosition() == startPosition)) {
+                continue;
+            }
             liveFiles.remove(startPosition);
             if (!spareFiles.offer(startPosition)) {
                 disk.deleteRecursively(getPath(startPosition));
@@ -116,11 +147,13 @@ final class WalDirectory {
         }
     }
 
-    private void writeControlFile(long position) throws IOException {
+    private void writeControlFile(long position, List<RetainedFile> files) throws IOException {
         FileFormat.WAL_CONTROL.writeFile(
                 disk,
                 directory.resolve(CONTROL_FILE_NAME),
-                writer -> writer.writeInt(format.salt()).writeLong(position));
+                writer -> writer.writeInt(format.salt())
+                        .writeLong(position)
+                        .writeCollection(files, RetainedFile::writeTo));
     }
 
     private Path getPath(long startPosition) {

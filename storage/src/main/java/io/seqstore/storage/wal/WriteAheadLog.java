@@ -84,7 +84,7 @@ public final class WriteAheadLog implements Closeable {
                             + " was durable");
             endPosition = minimumEndPosition;
             directory.createFile(endPosition).close();
-            directory.trimFiles(endPosition);
+            directory.trimFiles(endPosition, List.of());
         }
         appendedPosition.set(endPosition);
         durablePosition = endPosition;
@@ -178,10 +178,13 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
-    /** Releases the files that hold only records at or before {@code position}. */
-    public void trimTo(long position) throws IOException {
+    /**
+     * Releases the files that hold only records at or before {@code position}, except those that overlap one of
+     * {@code retainedRanges}. Recovery still reads these.
+     */
+    public void trimTo(long position, List<RecordRange> retainedRanges) throws IOException {
         synchronized (trimLock) {
-            directory.trimFiles(position);
+            directory.trimFiles(position, retainedRanges);
         }
     }
 

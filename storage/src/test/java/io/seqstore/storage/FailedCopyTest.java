@@ -1,0 +1,103 @@
+package io.seqstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.io.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailedCopyTest {
+    private static final ShardId FAILED_SHARD_ID = new ShardId(1, 1);
+    private static final long WAL_BYTES = StorageConfig.ofTiny().walBytes();
+
+    private final CopyModel failedModel = new CopyModel();
+
+    @Test
+    void failedCopyKeepsItsRecordsWithoutPinningLog() throws IOException {
+        TestStorage test = createStorageWithFailedCopy();
+        assertThat(test.storage.getDurablePosition()).isGreaterThan(10 * WAL_BYTES);
+        assertThat(computeLogFileBytes(test)).isLessThan(5 * WAL_BYTES);
+
+        // The second restart precedes the copy's first flush.
+        for (int restart = 0; restart < 2; restart++) {
+            test.restartAfterPowerLoss();
+            failedModel.verifyHistory(test.storage.getRecoveredCopies().get(FAILED_SHARD_ID));
+            test.model.verifyHistory(test.copy);
+        }
+
+        test.storage.flushAll();
+        assertThat(computeLogFileBytes(test)).isLessThan(WAL_BYTES / 2);
+        test.restartAfterPowerLoss();
+        failedModel.verifyHistory(test.storage.getRecoveredCopies().get(FAILED_SHARD_ID));
+    }
+
+    @Test
+    void deletionOfFailedCopyReleasesItsLogFiles() throws IOException {
+        TestStorage test = createStorageWithFailedCopy();
+        test.storage.deleteCopy(FAILED_SHARD_ID);
+        test.storage.flushAll();
+        assertThat(test.findFiles(".wal")).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void lossOfRetainedLogFileMarksOnlyFailedCopyAsCorrupt() throws IOException {
+        TestStorage test = createStorageWithFailedCopy();
+        test.disk.deleteRecursively(test.findFiles(".wal").getFirst());
+        test.restartProcess();
+        assertThat(test.storage.listCorruptCopies()).containsExactly(FAILED_SHARD_ID);
+    }
+
+    @Test
+    void unreadableMappingFailsItsCopy(@TempDir Path directory) throws IOException {
+        LocalDisk disk = new LocalDisk();
+        try (NodeStorage storage = NodeStorage.open(disk, directory, StorageConfig.ofTiny())) {
+            StoredCopy copy = storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());
+            failedModel.writeStableBatches(storage, copy, 3, new SplittableRandom(1));
+            copy.flush();
+            assertThat(copy.findVersion("absent")).isNull();
+
+            // As after a media error, a read of the mapping raises SIGBUS.
+            try (DiskFile run = disk.openForWrite(copy.getDirectory().resolve("1.ids"))) {
+                run.truncate(0);
+            }
+
+            assertThatThrownBy(() -> copy.findVersion("absent")).isInstanceOf(CorruptDataException.class);
+            assertThat(copy.guard.isMarkedCorrupt()).isTrue();
+        }
+    }
+
+    private static long computeLogFileBytes(TestStorage test) throws IOException {
+        long totalBytes = 0;
+        for (Path path : test.findFiles(".wal")) {
+            totalBytes += test.disk.openForRead(path).getSize();
+        }
+        return totalBytes;
+    }
+
+    /** Fails the flush of a copy whose operations are only in the log, then writes many times the log size to another. */
+    private TestStorage createStorageWithFailedCopy() throws IOException {
+        TestStorage test = new TestStorage(1);
+        StoredCopy failedCopy = test.storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());
+        failedModel.writeStableBatches(test.storage, failedCopy, 20, test.random);
+        test.disk.setFaultHook((operation, path) -> {
+            if (path.startsWith(failedCopy.getDirectory())) {
+                throw new IOException("Too many open files");
+            }
+        });
+        assertThatThrownBy(failedCopy::flush).hasMessageContaining("Too many open files");
+        test.disk.setFaultHook((operation, path) -> {});
+
+        for (int round = 0; round < 200; round++) {
+            test.writeStableBatches(3);
+            test.storage.runMaintenance(0);
+        }
+        return test;
+    }
+}

@@ -108,7 +108,10 @@ public final class Rebalancer {
                     copyLoads.getMin(),
                     Math.max(MIN_ABSOLUTE_LOAD_TOLERANCE, copyLoads.getAverage() * LOAD_TOLERANCE)));
         }
-        nodes.forEach(this::balancePrimaries);
+        // While an index is being created, the nodes whose shards start first only appear to have too many primaries.
+        if (metadata.getShards().stream().noneMatch(shard -> shard.primaryTerm() == 0)) {
+            nodes.forEach(this::balancePrimaries);
+        }
         return commands;
     }
 

@@ -73,6 +73,10 @@ public final class DistributedSearch implements AutoCloseable {
         }
     }
 
+    List<String> getIndexNames() {
+        return request.indices().stream().map(IndexMetadata::name).toList();
+    }
+
     void setScrollKeepAlive(Duration keepAlive) {
         scrollKeepAlive = keepAlive;
     }

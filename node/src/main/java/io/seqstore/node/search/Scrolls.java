@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the scrolls that this node coordinates. A scroll id names its coordinator, and other nodes forward to it. */
 public final class Scrolls {
     private static final Duration MAX_KEEP_ALIVE = Duration.ofHours(24);
-    private static final Duration CLEAR_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(5);
     private static final String ALL_SCROLLS = "_all";
 
     private static final class Scroll {
@@ -61,6 +61,11 @@ public final class Scrolls {
         this.maxScrollCount = maxScrollCount;
         transport.registerHandler(
                 SearchMessage.CONTINUE_SCROLL, message -> Thread.startVirtualThread(() -> handleContinuation(message)));
+        transport.registerHandler(SearchMessage.LIST_SCROLL_INDICES, message -> {
+            Scroll scroll = scrolls.get(message.getPayload().readString());
+            List<String> indexNames = scroll == null ? List.of() : scroll.search.getIndexNames();
+            message.respond(new WireWriter().writeCollection(indexNames, (name, writer) -> writer.writeString(name)));
+        });
         transport.registerHandler(SearchMessage.CLEAR_SCROLL, message -> {
             String scrollId = message.getPayload().readString();
             Collection<String> scrollIds = scrollId.equals(ALL_SCROLLS) ? scrolls.keySet() : List.of(scrollId);
@@ -89,6 +94,22 @@ public final class Scrolls {
         return scrollId;
     }
 
+    /** Returns the indices that a scroll reads, or none if it is not open. Blocks. */
+    public List<String> listIndexNames(String scrollId) {
+        String nodeName = parseCoordinatorName(scrollId);
+        if (!transport.isReachable(nodeName)) {
+            throw SearchContexts.createMissingError(scrollId);
+        }
+        return transport
+                .sendRequest(
+                        nodeName,
+                        SearchMessage.LIST_SCROLL_INDICES,
+                        new WireWriter().writeString(scrollId),
+                        CONTROL_TIMEOUT)
+                .join()
+                .readList(WireReader::readString);
+    }
+
     /** Returns the JSON response for the next page. A null {@code keepAlive} keeps the previous value. */
     public CompletableFuture<byte[]> continueScroll(
             String scrollId, @Nullable Duration keepAlive, boolean totalAsNumber) {
@@ -96,9 +117,6 @@ public final class Scrolls {
             validateKeepAlive(keepAlive);
         }
         String nodeName = parseCoordinatorName(scrollId);
-        if (!transport.isReachable(nodeName)) {
-            throw SearchContexts.createMissingError(scrollId);
-        }
         WireWriter payload = new WireWriter()
                 .writeString(scrollId)
                 .writeSignedVarLong(keepAlive == null ? -1 : keepAlive.toMillis())
@@ -120,7 +138,7 @@ public final class Scrolls {
         List<CompletableFuture<WireReader>> responses = nodeNames
                 .filter(transport::isReachable)
                 .map(name -> transport.sendRequest(
-                        name, SearchMessage.CLEAR_SCROLL, new WireWriter().writeString(scrollId), CLEAR_TIMEOUT))
+                        name, SearchMessage.CLEAR_SCROLL, new WireWriter().writeString(scrollId), CONTROL_TIMEOUT))
                 .toList();
         return responses.stream()
                 .mapToInt(response -> response.join().readVarInt())

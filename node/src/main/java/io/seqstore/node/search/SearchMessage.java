@@ -9,7 +9,8 @@ enum SearchMessage {
     INVALIDATE_VIEWS,
     RENEW_VIEWS,
     CONTINUE_SCROLL,
-    CLEAR_SCROLL;
+    CLEAR_SCROLL,
+    LIST_SCROLL_INDICES;
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 

@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** {@code _search/scroll}. Knowing a scroll's random id is the permission to use it. */
+/** {@code _search/scroll}. Every use of a scroll requires the privilege to read its indices. */
 record ScrollEndpoints(Scrolls scrolls) {
     void register(Router router) {
         router.addRoute(Privilege.READ, "GET,POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
@@ -36,6 +36,7 @@ record ScrollEndpoints(Scrolls scrolls) {
                 ? getKeepAlive(request)
                 : body.getParsed("scroll", Duration.ZERO, Quantities::parseDuration);
         body.rejectUnreadKeys();
+        checkAuthorization(request, scrollId);
         return RestResponse.ofBytes(
                 200,
                 RestResponse.JSON_TYPE,
@@ -53,12 +54,19 @@ record ScrollEndpoints(Scrolls scrolls) {
         if (scrollIds.isEmpty()) {
             throw new StoreException(400, "action_request_validation_exception", "[scroll_id] is required");
         }
-        if (scrollIds.contains("_all")) {
-            IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name), "*");
-        }
+        scrollIds.forEach(scrollId -> checkAuthorization(request, scrollId));
         int freedCount = scrollIds.stream().mapToInt(scrolls::clearScroll).sum();
         return RestResponse.ofJson(
                 freedCount > 0 || scrollIds.contains("_all") ? 200 : 404,
                 Json.MAPPER.createObjectNode().put("succeeded", true).put("num_freed", freedCount));
+    }
+
+    private void checkAuthorization(RestRequest request, String scrollId) {
+        if (scrollId.equals("_all")) {
+            IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name), "*");
+        } else {
+            scrolls.listIndexNames(scrollId)
+                    .forEach(name -> IndexResolver.checkAuthorization(request::isIndexAllowed, name));
+        }
     }
 }

@@ -118,8 +118,13 @@ class SecuredClusterIT {
 
         assertThat(reader.get("/logs-a/_doc/1").status()).isEqualTo(200);
         assertThat(reader.get("/_count").requireSuccess().path("count").asInt()).isEqualTo(1);
+        String scrollId = admin.get("/private/_search?scroll=1m")
+                .requireSuccess()
+                .path("_scroll_id")
+                .asText();
         for (String path : List.of(
                 "/private/_doc/1",
+                "/_search/scroll/" + scrollId,
                 "/private/_search",
                 "/logs-alias/_doc/1",
                 "/private/_operations?shard=0",

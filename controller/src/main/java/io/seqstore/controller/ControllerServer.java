@@ -235,7 +235,8 @@ public final class ControllerServer implements AutoCloseable {
                 && raft.getLeaderTerm() > 0
                 && state.raftIndex() < witnessedIndex) {
             LOG.error(
-                    "not serving metadata: a node has seen raftIndex={}, but this controller's log ends at {}",
+                    "not serving metadata: a node has seen raftIndex={}, but this controller's log ends at {}"
+                            + "; restore path.data/controller",
                     witnessedIndex,
                     state.raftIndex());
         }

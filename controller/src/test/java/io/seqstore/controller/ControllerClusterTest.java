@@ -1,5 +1,6 @@
 package io.seqstore.controller;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -88,15 +90,7 @@ class ControllerClusterTest {
     @Test
     void oldDiskAndLaggingFollowerDoNotFormAQuorum() throws IOException {
         cluster.killMembers("a", "b");
-        try (Stream<Path> paths = Files.walk(directory.resolve("a"))) {
-            for (Path path : paths.toList()) {
-                Files.copy(
-                        path,
-                        directory
-                                .resolve("image")
-                                .resolve(directory.resolve("a").relativize(path)));
-            }
-        }
+        copyDirectory(directory.resolve("a"), directory.resolve("image"));
         cluster.startMembers("a");
         putEntry("only-on-a-and-c", "1");
         cluster.killMembers("a", "c");
@@ -141,6 +135,25 @@ class ControllerClusterTest {
     }
 
     @Test
+    void soleControllerDoesNotServeALogThatLostAnEntry() throws IOException {
+        cluster.close();
+        cluster = new EmbeddedControllers(directory, "sole");
+        putEntry("last", "marker-text");
+        Path image = directory.resolve("image");
+        copyDirectory(directory.resolve("sole"), image);
+        cluster.killMembers("sole");
+        eraseDisk("sole");
+        try (Stream<Path> paths = Files.walk(Files.move(image, directory.resolve("sole")))) {
+            Path log = paths.filter(path -> path.getFileName().toString().startsWith("log_inprogress"))
+                    .findAny()
+                    .orElseThrow();
+            Files.writeString(log, Files.readString(log, ISO_8859_1).replace("marker-text", "marker-teXt"), ISO_8859_1);
+        }
+        cluster.startMembers("sole");
+        assertNoMetadataIsServed();
+    }
+
+    @Test
     void replacesAController() throws IOException {
         cluster.killMembers("a");
         cluster.startMembers("d");
@@ -164,6 +177,15 @@ class ControllerClusterTest {
         var served =
                 cluster.getAnyClient().waitForMetadata(metadata -> metadata.getVersion() > 0, Duration.ofSeconds(3));
         assertThatThrownBy(served::join).hasCauseInstanceOf(TimeoutException.class);
+    }
+
+    /** Lists before it copies and skips temporary files, so the source may be in use. */
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        Files.copy(source, target);
+        for (String name : Objects.requireNonNullElse(
+                source.toFile().list((parent, child) -> !child.endsWith(".tmp")), new String[0])) {
+            copyDirectory(source.resolve(name), target.resolve(name));
+        }
     }
 
     private void eraseDisk(String name) throws IOException {

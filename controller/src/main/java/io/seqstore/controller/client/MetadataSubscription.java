@@ -11,7 +11,6 @@ import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,11 +113,16 @@ public final class MetadataSubscription {
         controllers.stream().filter(polledControllers::add).forEach(this::sendPoll);
     }
 
-    public synchronized void persistWitness() throws IOException {
+    /** A failure is only logged, because a node with a full disk must still learn that an index was deleted. */
+    public synchronized void persistWitness() {
         ClusterWitness current = witness;
         if (current.metadataVersion() > persistedWitness.metadataVersion()) {
-            current.writeFile(witnessPath);
-            persistedWitness = current;
+            try {
+                current.writeFile(witnessPath);
+                persistedWitness = current;
+            } catch (IOException e) {
+                LOG.warn("cannot write [{}]: {}", witnessPath, e.toString());
+            }
         }
     }
 
@@ -162,7 +166,7 @@ public final class MetadataSubscription {
         long raftIndex = response.readVarLong();
         List<MetadataDelta> deltas = response.readList(MetadataDelta::readFrom);
         if (!deltas.isEmpty() && deltas.getLast().version() > metadata.getVersion()) {
-            updateWitness(deltas.getLast(), raftIndex);
+            updateWitness(deltas, raftIndex);
         }
         leaderRequests.setLeader(controller, leaderTerm);
         for (MetadataDelta delta : deltas) {
@@ -176,7 +180,12 @@ public final class MetadataSubscription {
         waiters.forEach(Runnable::run);
     }
 
-    private void updateWitness(MetadataDelta newest, long raftIndex) {
+    /**
+     * Metadata that has lost an index would make this node delete its copies, so the witness is durable before the node
+     * acts on a new index. A sole controller's log has no replica, so then this applies to every change.
+     */
+    private void updateWitness(List<MetadataDelta> deltas, long raftIndex) {
+        MetadataDelta newest = deltas.getLast();
         boolean foreign =
                 !witness.clusterUuid().isEmpty() && !witness.clusterUuid().equals(newest.clusterUuid());
         if (foreign || newest.version() < witness.metadataVersion()) {
@@ -184,13 +193,11 @@ public final class MetadataSubscription {
                     + " and version=" + newest.version() + ": this data directory has seen " + witness);
         }
         witness = new ClusterWitness(newest.clusterUuid(), newest.version(), raftIndex);
-        if (metadata.getVersion() == 0) {
-            try {
-                persistWitness();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            transport.setClusterUuid(newest.clusterUuid());
+        transport.setClusterUuid(newest.clusterUuid());
+        if (metadata.getVersion() == 0
+                || controllers.size() == 1
+                || deltas.stream().anyMatch(delta -> !delta.changedIndices().isEmpty())) {
+            persistWitness();
         }
     }
 

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,6 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -225,6 +227,9 @@ public final class RaftNode implements AutoCloseable {
             LOG.warn(
                     "cannot read controller directory [{}], truncating its log: {}", options.directory(), e.toString());
             fingerprint.invalidateFingerprint();
+            if (!started.isDone()) {
+                copyDirectory(createCorruptPath());
+            }
         }
         try {
             return createMember(true);
@@ -232,10 +237,22 @@ public final class RaftNode implements AutoCloseable {
             if (options.initialVoters().size() == 1) {
                 throw e;
             }
-            Path corruptDirectory = Path.of(options.directory() + ".corrupt-" + System.currentTimeMillis());
+            Path corruptDirectory = createCorruptPath();
             LOG.warn("moving the corrupt controller directory to [{}]: {}", corruptDirectory, e.toString());
             Files.move(options.directory(), corruptDirectory);
             return createMember(false);
+        }
+    }
+
+    private Path createCorruptPath() {
+        return Path.of(options.directory() + ".corrupt-" + UUID.randomUUID());
+    }
+
+    private void copyDirectory(Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(options.directory())) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(options.directory().relativize(path)));
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import io.seqstore.search.index.MergedSegment;
 import io.seqstore.search.index.segment.SegmentInfo;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One copy's part in sharing segments. A primary offers what it indexed; an in-sync replica imports that instead of
@@ -21,22 +22,23 @@ final class CopySharing {
     final OfferQueue<MergedSegment> merges;
 
     private final ShardId shardId;
-    private final long historyId;
+
     private final Peers peers;
     private final SegmentExchange exchange;
     private final boolean enabled;
 
     private List<String> replicaNodes = List.of();
+    private volatile long historyId;
     private boolean inSync;
     private boolean importing;
 
     /** A returning copy receives operations only, so it imports no range that begins at or below this number. */
     private long caughtUpSeqNo = -1;
 
-    CopySharing(ShardId shardId, long historyId, Peers peers, SegmentExchange exchange, boolean enabled) {
+    CopySharing(ShardId shardId, Peers peers, SegmentExchange exchange, boolean enabled) {
         this.peers = peers;
         this.shardId = shardId;
-        this.historyId = historyId;
+
         this.exchange = exchange;
         this.enabled = enabled;
         ranges = new OfferQueue<>(exchange);
@@ -61,8 +63,12 @@ final class CopySharing {
                         .filter(name -> !name.equals(localNodeName))
                         .toList()
                 : List.of();
-        ranges.removeOffers(offer -> !inSync || !inSyncNodes.contains(offer.nodeName()));
-        merges.removeOffers(offer -> !inSync || !inSyncNodes.contains(offer.nodeName()));
+        // An in-sync copy has the history that the metadata names.
+        historyId = shard == null ? historyId : shard.historyId();
+        Predicate<SegmentOffer<?>> obsolete =
+                offer -> !inSync || offer.historyId() != historyId || !inSyncNodes.contains(offer.nodeName());
+        ranges.removeOffers(obsolete);
+        merges.removeOffers(obsolete);
     }
 
     /** Returns the end of this copy's own backlog: later operations await the primary's offer, or the end of catch-up. */

@@ -84,8 +84,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         HistorySource source = new HistorySource(
                 copy.history(),
                 () -> peers.getMetadata().getIndex(copy.shardId().indexId()));
-        CopySharing sharing =
-                new CopySharing(copy.shardId(), copy.historyId(), peers, exchange, settings.shareSegments());
+        CopySharing sharing = new CopySharing(copy.shardId(), peers, exchange, settings.shareSegments());
         sharing.updateRole(copy.history().getStableCheckpoint());
         indexers.put(copy.shardId(), new CopyIndexer(directory, source, settings, pool, sharing));
     }

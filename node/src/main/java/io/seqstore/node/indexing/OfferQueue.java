@@ -30,7 +30,7 @@ final class OfferQueue<T> {
         offers.offer(offer);
     }
 
-    void removeOffers(Predicate<SegmentOffer<T>> condition) {
+    void removeOffers(Predicate<? super SegmentOffer<T>> condition) {
         offers.removeIf(condition);
     }
 

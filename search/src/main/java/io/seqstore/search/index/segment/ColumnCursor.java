@@ -31,13 +31,13 @@ final class ColumnCursor extends NumericDocValues {
         documentCount = field.documentCount();
     }
 
-    /** For a field with several values per document, as is {@link #readNextValue}. */
+    /** Returns the number of values of the current document. */
     int getValueCount() {
-        return end - start;
+        return documents == null ? 1 : end - start;
     }
 
     long readNextValue() {
-        return values.getValue(nextIndex++);
+        return values.getValue(documents == null ? start : nextIndex++);
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.TermCursor;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.TermsEnum;
@@ -58,9 +57,7 @@ final class DocValuesAdapters {
     }
 
     static SortedSetDocValues createTermValues(SegmentData data, FieldEntry field) {
-        if (field.isSingleValued()) {
-            return DocValues.singleton(createSingleTermValues(data, field));
-        }
+
         ColumnCursor cursor = new ColumnCursor(data, field);
         TermCursor terms = new TermCursor(data, field);
         return new SortedSetDocValues() {
@@ -92,62 +89,6 @@ final class DocValuesAdapters {
             @Override
             public long nextOrd() {
                 return cursor.readNextValue();
-            }
-
-            @Override
-            public int docID() {
-                return cursor.docID();
-            }
-
-            @Override
-            public int nextDoc() {
-                return cursor.nextDoc();
-            }
-
-            @Override
-            public int advance(int target) {
-                return cursor.advance(target);
-            }
-
-            @Override
-            public boolean advanceExact(int target) {
-                return cursor.advanceExact(target);
-            }
-
-            @Override
-            public long cost() {
-                return cursor.cost();
-            }
-        };
-    }
-
-    private static SortedDocValues createSingleTermValues(SegmentData data, FieldEntry field) {
-        ColumnCursor cursor = new ColumnCursor(data, field);
-        TermCursor terms = new TermCursor(data, field);
-        return new SortedDocValues() {
-            @Override
-            public int getValueCount() {
-                return field.terms().termCount();
-            }
-
-            @Override
-            public BytesRef lookupOrd(int ordinal) {
-                return terms.readTerm(ordinal);
-            }
-
-            @Override
-            public int lookupTerm(BytesRef term) {
-                return terms.findOrdinal(term);
-            }
-
-            @Override
-            public TermsEnum termsEnum() {
-                return new TermCursor(data, field);
-            }
-
-            @Override
-            public int ordValue() {
-                return (int) cursor.longValue();
             }
 
             @Override

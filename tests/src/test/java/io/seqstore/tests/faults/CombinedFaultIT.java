@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Overlapping faults drawn from {@code -Dfaults.seed}, on three nodes for an even seed and on five for an odd one. */
+/** Overlapping faults drawn from {@code -Dfaults.seed}, which also selects the node and replica counts. */
 class CombinedFaultIT {
     private final Random random = new Random(FaultScenario.SEED);
     private final List<String> pausedNodes = new ArrayList<>();
@@ -19,6 +19,7 @@ class CombinedFaultIT {
     void survivesRandomOverlappingFaults() throws Exception {
         WorkloadOptions options = new WorkloadOptions();
         options.shardCount = 3;
+        options.replicaCount = List.of(2, 2, 1, 4).get(Math.floorMod(FaultScenario.SEED, 4));
         options.clientGroupCount = 5;
         options.bulkWriterCount = 5;
         options.maxBulkSize = 40;

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that return with an empty disk or with an old image of their disk. */
 class DiskReplacementIT {
@@ -18,9 +20,11 @@ class DiskReplacementIT {
 
     private static final long CONTROLLER_REJOIN_TIMEOUT_MILLIS = 5_000;
 
-    @Test
-    void rebuildsFromAnyOneCopyAfterAllLosePowerAndTwoDisksAreErased() throws Exception {
-        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rebuildsFromAnyOneCopyAfterAllLosePowerAndTwoDisksAreErased(boolean dedicatedControllers) throws Exception {
+        try (FaultScenario scenario =
+                dedicatedControllers ? FaultScenario.startWithDedicatedControllers() : FaultScenario.start()) {
             for (String survivor : selectVariants(scenario.cluster.getDataNodeNames())) {
                 String[] erasedNodes = scenario.getDataNodesExcept(survivor);
                 scenario.requestCompaction(erasedNodes[0]);
@@ -51,9 +55,11 @@ class DiskReplacementIT {
     }
 
     /** The image is taken from the running incarnation, which is still in every in-sync set when all nodes stop. */
-    @Test
-    void neverPromotesAnOldImageThatStartsFirst() throws Exception {
-        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void neverPromotesAnOldImageThatStartsFirst(boolean dedicatedControllers) throws Exception {
+        try (FaultScenario scenario =
+                dedicatedControllers ? FaultScenario.startWithDedicatedControllers() : FaultScenario.start()) {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 String restoredNode = scenario.findPrimaryNode();
                 String erasedNode = scenario.getDataNodesExcept(restoredNode)[0];

@@ -61,7 +61,7 @@ public final class Node implements AutoCloseable {
     private final Transport transport;
     private final ControllerClient controller;
     private final ShardRuntime shards;
-    private final IndexingService indexingService;
+
     private final WriteService writeService;
     private final GetService getService;
     private final AdminService adminService;
@@ -87,7 +87,7 @@ public final class Node implements AutoCloseable {
         Peers peers = new Peers(getName(), transport, controller::getMetadata);
         shards = new ShardRuntime(settings, peers, controller);
         resources.push(shards);
-        indexingService = new IndexingService(settings, peers);
+        IndexingService indexingService = new IndexingService(settings, peers);
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
@@ -129,11 +129,6 @@ public final class Node implements AutoCloseable {
                     joined = true;
                     LOG.info("node [{}] joined the cluster", getName());
                 }));
-    }
-
-    /** Returns whether {@link #getMetadata} is at least as new as this process. Until then, requests get status 503. */
-    public boolean hasJoined() {
-        return joined;
     }
 
     /** Returns whether a load balancer should send requests to this node. */
@@ -187,10 +182,6 @@ public final class Node implements AutoCloseable {
 
     public LocalCopies getLocalCopies() {
         return shards.getLocalCopies();
-    }
-
-    public IndexingService getIndexingService() {
-        return indexingService;
     }
 
     public WriteService getWriteService() {

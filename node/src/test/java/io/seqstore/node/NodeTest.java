@@ -121,6 +121,25 @@ class NodeTest {
     }
 
     @Test
+    void refusesUpdatesThatWouldRewriteTooManyBytes() {
+        IndexMetadata index = cluster.createIndex("updated", 1);
+        BulkWrite bulk = new BulkWrite();
+        addItem(bulk, index, WriteItem.of(WriteAction.INDEX, "key", null), createSource(0, 1 << 20));
+        IntStream.rangeClosed(1, 200)
+                .forEach(value -> addItem(
+                        bulk,
+                        index,
+                        WriteItem.of(WriteAction.UPDATE, "key", null),
+                        "{\"doc\":{\"value\":" + value + "}}"));
+
+        BulkResults results = executeBulk(node, bulk);
+
+        assertThat(IntStream.rangeClosed(9, 200))
+                .allMatch(itemIndex -> results.getFailure(itemIndex).getStatus() == 429);
+        assertSourceOnEveryCopy(index, "key", createSource(8, 1 << 20));
+    }
+
+    @Test
     void verifiesCopiesThatAreCompactedDifferently() throws Exception {
         IndexMetadata index = cluster.createIndex("compacted", 1);
         ShardId shardId = index.getShardIds().getFirst();

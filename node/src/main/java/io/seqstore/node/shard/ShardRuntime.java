@@ -10,7 +10,6 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
-import io.seqstore.node.write.DocumentUpdater;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.Clock;

@@ -2,6 +2,7 @@ package io.seqstore.node.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -19,6 +20,9 @@ final class ItemGroup {
     static final int MAX_ITEM_COUNT = 8192;
     static final int TARGET_SOURCE_BYTES = 1 << 20;
 
+    /** What an update counts besides its body, because the primary reads and merges a document on the shard's thread. */
+    static final int UPDATE_WEIGHT_BYTES = 4096;
+
     private final IndexMetadata index;
     private final int shardNumber;
     private WriteItem[] items = new WriteItem[2];
@@ -27,6 +31,7 @@ final class ItemGroup {
     private int[] sourceLengths = new int[2];
     private int itemCount;
     private long sourceBytes;
+    private int updateCount;
     private @Nullable ItemGroup successor;
     private @Nullable ShardResponse response;
     private int firstResultIndex;
@@ -49,11 +54,12 @@ final class ItemGroup {
         sourceOffsets[itemCount] = offset;
         sourceLengths[itemCount] = length;
         sourceBytes += length;
+        updateCount += item.action() == WriteAction.UPDATE ? 1 : 0;
         return itemCount++;
     }
 
     boolean isFull() {
-        return itemCount == MAX_ITEM_COUNT || sourceBytes >= TARGET_SOURCE_BYTES;
+        return itemCount == MAX_ITEM_COUNT || getWeightBytes() >= TARGET_SOURCE_BYTES;
     }
 
     /** Creates the group for the items that follow this group's. */
@@ -103,6 +109,10 @@ final class ItemGroup {
 
     int getItemCount() {
         return itemCount;
+    }
+
+    long getWeightBytes() {
+        return sourceBytes + (long) updateCount * UPDATE_WEIGHT_BYTES;
     }
 
     long getSourceBytes() {

@@ -87,7 +87,7 @@ final class ShardWriter {
 
         void addGroup(WaitingGroup waiting) {
             waitingGroups.add(waiting);
-            waitingBytes += waiting.group.getSourceBytes();
+            waitingBytes += waiting.group.getWeightBytes();
             waitingItemCount += waiting.group.getItemCount();
             if (waitingBytes >= SourceBlocks.TARGET_BLOCK_BYTES || waitingItemCount >= ItemGroup.MAX_ITEM_COUNT) {
                 sendGroups();

@@ -2,6 +2,7 @@ package io.seqstore.node.write;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.node.shard.NodePressure;
 import io.seqstore.node.shard.PressureMonitor;
@@ -13,6 +14,7 @@ import io.seqstore.replication.retry.WriteAttempt;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The primary's side of a write: it admits, delays or refuses an attempt before it takes sequence numbers. */
 final class WriteAdmission {
@@ -82,7 +84,7 @@ final class WriteAdmission {
                     new StoreException(429, "cluster_block_exception", shardPressure.floodStageReason())));
         } else if (delayMillis == 0) {
             InFlightLimiter limiter = limitersByLoop.get(loops.getLoopIndex(shardId));
-            long byteCount = estimateBytes(request);
+            long byteCount = estimateBytes(request) + countUpdates(request) * ItemGroup.UPDATE_WEIGHT_BYTES;
             limiter.acquireBytes(
                     shardId,
                     byteCount,
@@ -120,6 +122,14 @@ final class WriteAdmission {
         return REQUEST_OVERHEAD_BYTES
                 + (long) ITEM_OVERHEAD_BYTES * request.getItemCount()
                 + request.getSources().getStoredBytes();
+    }
+
+    private static long countUpdates(WriteRequest request) {
+        return request.hasOnlyGeneratedIds()
+                ? 0
+                : IntStream.range(0, request.getItemCount())
+                        .filter(index -> request.getItem(index).action() == WriteAction.UPDATE)
+                        .count();
     }
 
     private static long computeDelayMillis(int backlogPercent) {

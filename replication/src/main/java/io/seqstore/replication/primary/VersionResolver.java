@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the items of one write request, in order, against the newest versions, and stamps the resulting batch. */
 final class VersionResolver {
+    /** Small updates of large documents would otherwise make one request occupy any amount of heap and time. */
+    private static final int MAX_UPDATED_SOURCE_BYTES = 8 << 20;
+
     private final CopyLog log;
     private final UpdateFunction updateFunction;
     private final RetryGuard retryGuard;
@@ -41,6 +44,7 @@ final class VersionResolver {
     private final SourceReader requestReader = new SourceReader();
     private final SourceReader historyReader = new SourceReader();
     private boolean executedBefore;
+    private long updatedSourceBytes;
     private long observedSeqNo = -1;
 
     /** An operation of the new batch. Its source is its item's unless {@code mergedSource} is set. */
@@ -130,6 +134,11 @@ final class VersionResolver {
         StoreException conflict = WriteConditions.findConflict(id, item, current);
         if (conflict != null) {
             results.setFailure(itemIndex, conflict);
+        } else if (item.action() == WriteAction.UPDATE && updatedSourceBytes >= MAX_UPDATED_SOURCE_BYTES) {
+            results.setFailure(
+                    itemIndex,
+                    StoreException.ofOverload("[" + id + "]: earlier updates of the shard request read "
+                            + updatedSourceBytes + " bytes, limit " + MAX_UPDATED_SOURCE_BYTES + "; retry the item"));
         } else if (item.action() == WriteAction.UPDATE) {
             resolveUpdate(itemIndex, id, current, live == null ? null : readSource(live, staged));
         } else if (item.action() == WriteAction.DELETE && live == null && item.versionType() == VersionType.INTERNAL) {
@@ -147,6 +156,7 @@ final class VersionResolver {
 
     private void resolveUpdate(
             int itemIndex, String id, @Nullable DocumentVersion current, byte @Nullable [] currentSource) {
+        updatedSourceBytes += currentSource == null ? 0 : currentSource.length;
         byte[] mergedSource;
         try {
             mergedSource = updateFunction.applyUpdate(

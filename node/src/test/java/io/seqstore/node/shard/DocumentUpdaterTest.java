@@ -1,4 +1,4 @@
-package io.seqstore.node.write;
+package io.seqstore.node.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,6 +44,12 @@ class DocumentUpdaterTest {
         assertFailure("{}", "{'doc':1}", 400, "[doc]");
         assertFailure("{}", "{}", 400, "doc is missing");
         assertFailure("{}", "{'doc':{'a':[1", 400, "cannot update [id]");
+    }
+
+    @Test
+    void limitsTheGrowthOfADocument() {
+        String text = "x".repeat(17 << 20);
+        assertFailure("{'a':'" + text + "'}", "{'doc':{'b':'" + text + "'}}", 400, "would grow [id]");
     }
 
     private static void assertFailure(String source, String body, int expectedStatus, String expectedText) {

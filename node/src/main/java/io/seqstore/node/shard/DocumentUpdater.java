@@ -1,4 +1,4 @@
-package io.seqstore.node.write;
+package io.seqstore.node.shard;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -18,11 +18,20 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentUpdater implements UpdateFunction {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
+    /** Twice the default of {@code http.max_document_size}. Repeated updates would otherwise grow a document without bound. */
+    private static final long MAX_DOCUMENT_BYTES =
+            Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
+
     @Override
     public byte @Nullable [] applyUpdate(String id, byte @Nullable [] currentSource, byte[] updateBody) {
         try {
             JsonNode updated = computeUpdate(id, currentSource, parseObject(updateBody));
-            return updated == null ? null : Json.MAPPER.writeValueAsBytes(updated);
+            byte[] source = updated == null ? null : Json.MAPPER.writeValueAsBytes(updated);
+            if (source != null && source.length > MAX_DOCUMENT_BYTES) {
+                throw StoreException.ofIllegalArgument("the update would grow [" + id + "] to " + source.length
+                        + " bytes, above the limit of " + MAX_DOCUMENT_BYTES);
+            }
+            return source;
         } catch (IOException e) {
             throw new StoreException(400, "x_content_parse_exception", "cannot update [" + id + "]: " + e.getMessage());
         }

@@ -8,6 +8,7 @@ import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
+import io.seqstore.replication.range.RangeSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;

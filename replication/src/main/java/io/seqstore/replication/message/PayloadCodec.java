@@ -4,7 +4,6 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.replication.log.RangeSet;
 import io.seqstore.replication.message.ToPrimary.Acknowledgment;
 import io.seqstore.replication.message.ToPrimary.BarrierRequest;
 import io.seqstore.replication.message.ToPrimary.ChunkRequest;
@@ -22,6 +21,7 @@ import io.seqstore.replication.message.ToReplica.Reconcile;
 import io.seqstore.replication.message.ToReplica.Replicate;
 import io.seqstore.replication.message.ToReplica.SnapshotChunk;
 import io.seqstore.replication.message.ToReplica.SnapshotOffer;
+import io.seqstore.replication.range.RangeSet;
 
 /** Encodes a payload as a tag byte and its components in order. A changed layout takes a new tag. */
 final class PayloadCodec {

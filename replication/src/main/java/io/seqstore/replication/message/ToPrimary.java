@@ -1,6 +1,6 @@
 package io.seqstore.replication.message;
 
-import io.seqstore.replication.log.RangeSet;
+import io.seqstore.replication.range.RangeSet;
 
 /** What a replica sends. */
 public sealed interface ToPrimary extends Payload {

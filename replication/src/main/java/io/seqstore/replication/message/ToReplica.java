@@ -1,7 +1,7 @@
 package io.seqstore.replication.message;
 
 import io.seqstore.common.batch.Batch;
-import io.seqstore.replication.log.RangeSet;
+import io.seqstore.replication.range.RangeSet;
 import java.util.List;
 
 /** What a primary sends. */

@@ -5,8 +5,8 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
-import io.seqstore.replication.log.RangeSet;
 import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.range.RangeSet;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -7,10 +7,10 @@ import io.seqstore.replication.copy.Role;
 import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.log.HistoryConflictException;
-import io.seqstore.replication.log.RangeSet;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.range.RangeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A copy that follows the primary of one term: it applies ranges in any order and acknowledges what it has fsynced. */

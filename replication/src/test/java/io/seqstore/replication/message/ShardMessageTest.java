@@ -8,7 +8,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.TestBatches;
-import io.seqstore.replication.log.RangeSet;
+import io.seqstore.replication.range.RangeSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;

@@ -1,4 +1,4 @@
-package io.seqstore.replication.log;
+package io.seqstore.replication.range;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

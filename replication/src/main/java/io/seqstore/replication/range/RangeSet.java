@@ -1,4 +1,4 @@
-package io.seqstore.replication.log;
+package io.seqstore.replication.range;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;

@@ -187,13 +187,13 @@ class NodeTest {
             // A barrier on each shard makes its primary hear from the full node.
             coordinator.getAdminService().verifyIndices(List.of(index)).join();
             BulkWrite bulk = new BulkWrite();
-            IntStream.range(0, 50)
+            IntStream.range(0, 30_000)
                     .forEach(
                             value -> addItem(bulk, index, WriteItem.of(WriteAction.INDEX, "key-" + value, null), "{}"));
 
             BulkResults results = executeBulk(coordinator, bulk);
 
-            for (int itemIndex = 0; itemIndex < 50; itemIndex++) {
+            for (int itemIndex = 0; itemIndex < 30_000; itemIndex++) {
                 assertThat(results.getFailure(itemIndex).getStatus()).isEqualTo(429);
                 assertThat(results.getFailure(itemIndex)).hasMessageContainingAll("node-2", "retained_history_bytes=0");
             }

@@ -97,7 +97,7 @@ final class ShardRequestRunner {
 
         @Override
         public void fail(StoreException failure) {
-            finishRequest(ShardResponse.ofFailure(shardId, request, failure));
+            finishRequest(ShardResponse.ofFailure(shardId, request.getRequestId(), request.getItemCount(), failure));
         }
 
         private void finishRequest(ShardResponse response) {

@@ -71,11 +71,23 @@ public final class WriteService {
 
     /** Several groups of one shard may name the same document, so each waits for its predecessor. */
     private void writeGroupsInOrder(ItemGroup group, long timeoutMillis, Runnable onComplete) {
-        ItemGroup successor = group.getSuccessor();
-        writeGroup(
-                group,
-                timeoutMillis,
-                successor == null ? onComplete : () -> writeGroupsInOrder(successor, timeoutMillis, onComplete));
+        writeGroup(group, timeoutMillis, () -> {
+            ShardResponse response = group.getResponse();
+            ItemGroup successor = group.getSuccessor();
+            if (successor != null && !response.isRequestFailure()) {
+                writeGroupsInOrder(successor, timeoutMillis, onComplete);
+                return;
+            }
+            // Sending the rest would multiply the client's timeout by the number of groups.
+            for (; successor != null; successor = successor.getSuccessor()) {
+                successor.setResponse(ShardResponse.ofFailure(
+                        response.shardId(),
+                        response.requestId(),
+                        successor.getItemCount(),
+                        response.results().getFailure(0)));
+            }
+            onComplete.run();
+        });
     }
 
     private void writeGroup(ItemGroup group, long timeoutMillis, Runnable onComplete) {

@@ -19,6 +19,7 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
+import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.client.ShardRequestBatcher;
 import io.seqstore.controller.client.UsageSampler;
 import io.seqstore.controller.client.VersionReader;
@@ -85,6 +86,7 @@ public final class ControllerClient implements AutoCloseable {
         this.transport = transport;
         nodeName = settings.get(NodeSettings.NODE_NAME);
         Path dataDirectory = Files.createDirectories(settings.get(NodeSettings.PATH_DATA));
+        NodeNameFile.verifyName(dataDirectory, nodeName);
         leaderRequests = new LeaderRequests(transport, executor);
         subscription = new MetadataSubscription(
                 transport,

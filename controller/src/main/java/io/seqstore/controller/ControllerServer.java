@@ -9,6 +9,7 @@ import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
@@ -27,6 +28,7 @@ import io.seqstore.transport.Disconnection;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,11 +84,12 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     /** Starts the controller in {@code path.data/controller}, without waiting. The caller must hold the directory lock. */
-    public static ControllerServer start(Settings settings, Transport transport) {
+    public static ControllerServer start(Settings settings, Transport transport) throws IOException {
         return start(settings, transport, RaftOptions.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
-    static ControllerServer start(Settings settings, Transport transport, int snapshotInterval) {
+    static ControllerServer start(Settings settings, Transport transport, int snapshotInterval) throws IOException {
+        NodeNameFile.verifyName(settings.get(NodeSettings.PATH_DATA), settings.get(NodeSettings.NODE_NAME));
         ControllerServer server = new ControllerServer(settings, transport, snapshotInterval);
         server.registerHandler(MessageTypes.HEARTBEAT, server::handleHeartbeat);
         server.registerHandler(MessageTypes.POLL_METADATA, server.publisher::handlePoll);

@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.protocol.ControllerMembership;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -151,6 +152,12 @@ class ControllerClusterTest {
         }
         cluster.startMembers("sole");
         assertNoMetadataIsServed();
+    }
+
+    @Test
+    void dataDirectoryRefusesAnotherNodeName() {
+        assertThatThrownBy(() -> NodeNameFile.verifyName(directory.resolve("a"), "b"))
+                .hasMessageContainingAll("node.name [b]", "[a]");
     }
 
     @Test

@@ -45,11 +45,6 @@ public final class PlacementIndex {
         return placement == null ? Set.of() : Collections.unmodifiableSet(placement.shardIds);
     }
 
-    /** Returns the number of nodes with which {@code nodeName} shares a shard. */
-    public int getPeerCount(String nodeName) {
-        return getPlacement(nodeName).sharedShardCountsByPeer.size();
-    }
-
     /** Orders node names by their primaries of one index, then by all their primaries. */
     public Comparator<String> createPrimaryCountOrder(long indexId) {
         return Comparator.comparing(

@@ -3,6 +3,7 @@ package io.seqstore.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
@@ -38,7 +39,12 @@ class AllocationTest {
         assertGreenOnDistinctRacks(cluster);
         PlacementIndex placement = PlacementIndex.of(cluster.getMetadata());
         IntSummaryStatistics peerCounts = cluster.getMetadata().getNodes().stream()
-                .mapToInt(node -> placement.getPeerCount(node.name()))
+                .mapToInt(node -> (int) placement.getShardIds(node.name()).stream()
+                                .flatMap(shardId -> cluster.getMetadata().getShard(shardId).assignedCopies().stream())
+                                .map(AssignedCopy::nodeName)
+                                .distinct()
+                                .count()
+                        - 1)
                 .summaryStatistics();
         WireWriter snapshot = new WireWriter();
         cluster.getStateMachine().writeSnapshot(snapshot);

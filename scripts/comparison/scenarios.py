@@ -105,7 +105,15 @@ def measure_slow_disk(victim_is_leader: bool, run: Run) -> Report:
     cluster.kill_nodes()
     cluster.environment["LD_PRELOAD"] = str(library)
     cluster.start_nodes()
-    report = measure_stall(lambda victim: (cluster.directory / f"node-{victim}" / "slow-disk").touch(), victim_is_leader, run)
+
+    def delay_fsyncs(victim: int) -> None:
+        marker = cluster.directory / f"node-{victim}" / "slow-disk"
+        marker.touch()
+        time.sleep(10)
+        # The final flush would take minutes on the slow disk.
+        marker.unlink()
+
+    report = measure_stall(delay_fsyncs, victim_is_leader, run)
     return report | {"seconds_above_250_ms": sum(float(row["p99_ms"]) > 250 or row["documents"] == "0" for row in run.read_timeline()[:-1])}
 
 

@@ -61,8 +61,9 @@ public final class ShardLoops {
         }
     }
 
+    /** An inbound connection that the peer gave up during a partition closes here up to a minute after it has healed. */
     private void dispatchDisconnection(Disconnection disconnection) {
-        if (disconnection.lane() != Lane.DATA && disconnection.lane() != Lane.RECOVERY) {
+        if (disconnection.inbound() || (disconnection.lane() != Lane.DATA && disconnection.lane() != Lane.RECOVERY)) {
             return;
         }
         for (NodeMetadata node : peers.getMetadata().getNodes()) {

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     static final Object DRAIN_EVENT = new Object();
 
-    /** A request that is already on the wire when draining begins has this long to arrive. */
-    private static final long DRAIN_GRACE_MILLIS = 200;
+    /** Closing an idle connection races with its next request, so a client first gets this long to use up its pool. */
+    private static final long DRAIN_GRACE_MILLIS = 2_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 

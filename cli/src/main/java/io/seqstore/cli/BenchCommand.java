@@ -1,6 +1,7 @@
 package io.seqstore.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.client.bench.BenchOptions;
 import io.seqstore.client.bench.BenchRunner;
 import java.io.IOException;

@@ -1,6 +1,8 @@
 package io.seqstore.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.cli.console.Terminal;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;

@@ -2,6 +2,8 @@ package io.seqstore.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.cli.console.Terminal;
 import io.seqstore.client.RestClient;
 import io.seqstore.common.settings.Quantities;
 import java.io.IOException;

@@ -101,10 +101,6 @@ public final class RestClient implements AutoCloseable {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("%2C", ",");
     }
 
-    public URI getUrl() {
-        return url;
-    }
-
     public JsonNode getJson(String path) throws IOException {
         return requestJson("GET", path, "");
     }

@@ -2,7 +2,7 @@ package io.seqstore.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.seqstore.cli.ConnectionOptions;
+import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.common.settings.Quantities;
 import java.io.EOFException;
 import java.io.FileInputStream;

@@ -1,6 +1,6 @@
 package io.seqstore.cli.ingest;
 
-import io.seqstore.cli.Terminal;
+import io.seqstore.cli.console.Terminal;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 

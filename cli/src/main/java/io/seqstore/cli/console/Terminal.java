@@ -1,4 +1,4 @@
-package io.seqstore.cli;
+package io.seqstore.cli.console;
 
 import java.io.Console;
 import java.util.regex.Pattern;

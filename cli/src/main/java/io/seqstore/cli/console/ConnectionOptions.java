@@ -1,4 +1,4 @@
-package io.seqstore.cli;
+package io.seqstore.cli.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

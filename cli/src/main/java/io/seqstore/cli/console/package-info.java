@@ -1,0 +1,2 @@
+/** Connection options and terminal output that the commands share. */
+package io.seqstore.cli.console;

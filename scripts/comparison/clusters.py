@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 SEQSTORE = Path(__file__).resolve().parents[2] / "bin" / "seqstore"
-NODE_INDEXES = range(3)
+NODE_RANGE = range(3)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -95,7 +95,9 @@ class Cluster(abc.ABC):
         node_directory.mkdir(exist_ok=True)
         command = ["taskset", "--cpu-list", self.resources.node_cpus[index], *self.prepare_node(index, node_directory)]
         with open(self.directory / f"node-{index}.log", "ab") as log:
-            self.processes[index] = subprocess.Popen(command, cwd=node_directory, env=self.environment, stdout=log, stderr=log)
+            self.processes[index] = subprocess.Popen(
+                command, cwd=node_directory, env=self.environment, stdout=log, stderr=log
+            )
 
     def wait_for_http(self, index: int) -> None:
         process = self.processes[index]
@@ -104,13 +106,11 @@ class Cluster(abc.ABC):
             raise RuntimeError(f"node-{index} exited: {(self.directory / f'node-{index}.log').read_text()[-2000:]}")
 
     def start_nodes(self) -> None:
-        for index in NODE_INDEXES:
+        for index in NODE_RANGE:
             self.launch_node(index)
-        for index in NODE_INDEXES:
+        for index in NODE_RANGE:
             self.wait_for_http(index)
-        wait_until(
-            lambda: all(self.get_health(index)["number_of_data_nodes"] == 3 for index in NODE_INDEXES), "3 nodes"
-        )
+        wait_until(lambda: all(self.get_health(index)["number_of_data_nodes"] == 3 for index in NODE_RANGE), "3 nodes")
 
     def kill_nodes(self) -> None:
         for process in self.processes.values():
@@ -121,7 +121,7 @@ class Cluster(abc.ABC):
 
 class SeqstoreCluster(Cluster):
     def prepare_node(self, index: int, node_directory: Path) -> list[str]:
-        controllers = ",".join(f"node-{peer}@127.0.0.1:{self.get_transport_port(peer)}" for peer in NODE_INDEXES)
+        controllers = ",".join(f"node-{peer}@127.0.0.1:{self.get_transport_port(peer)}" for peer in NODE_RANGE)
         settings = self.get_common_settings(index) | {
             "node.rack": f"rack-{index}",
             "node.host_id": f"host-{index}",
@@ -153,8 +153,8 @@ class OpenSearchCluster(Cluster):
             self.get_common_settings(index)
             | self.node_settings
             | {
-                "discovery.seed_hosts": ",".join(f"127.0.0.1:{self.get_transport_port(peer)}" for peer in NODE_INDEXES),
-                "cluster.initial_cluster_manager_nodes": ",".join(f"node-{peer}" for peer in NODE_INDEXES),
+                "discovery.seed_hosts": ",".join(f"127.0.0.1:{self.get_transport_port(peer)}" for peer in NODE_RANGE),
+                "cluster.initial_cluster_manager_nodes": ",".join(f"node-{peer}" for peer in NODE_RANGE),
                 "cluster.routing.allocation.disk.threshold_enabled": "false",
             }
         )

@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from comparison.clusters import NODE_INDEXES, SEQSTORE, Cluster, wait_until
+from comparison.clusters import NODE_RANGE, SEQSTORE, Cluster, wait_until
 
 Report = dict[str, Any]
 
@@ -31,7 +31,7 @@ class Run:
     benches: list[subprocess.Popen[str]] = dataclasses.field(default_factory=list)
 
     def start_bench(self, options: str, excluded_node: int | None = None) -> subprocess.Popen[str]:
-        urls = ",".join(self.cluster.get_url(index) for index in NODE_INDEXES if index != excluded_node)
+        urls = ",".join(self.cluster.get_url(index) for index in NODE_RANGE if index != excluded_node)
         command = [
             *("taskset", "--cpu-list", self.cluster.resources.client_cpus, str(SEQSTORE), "bench", "--json"),
             *(f"--url={urls}", f"--warmup={self.warmup_seconds}", f"--duration={self.duration_seconds}"),
@@ -114,7 +114,11 @@ def measure_slow_disk(victim_is_leader: bool, run: Run) -> Report:
         marker.unlink()
 
     report = measure_stall(delay_fsyncs, victim_is_leader, run)
-    return report | {"seconds_above_250_ms": sum(float(row["p99_ms"]) > 250 or row["documents"] == "0" for row in run.read_timeline()[:-1])}
+    return report | {
+        "seconds_above_250_ms": sum(
+            float(row["p99_ms"]) > 250 or row["documents"] == "0" for row in run.read_timeline()[:-1]
+        )
+    }
 
 
 def measure_catch_up(run: Run) -> Report:
@@ -166,7 +170,7 @@ def measure_restart(run: Run) -> Report:
     """Read the resident memory of an idle node, then time its restart."""
     cluster = run.cluster
     time.sleep(10)
-    resident_mebibytes = statistics.median(cluster.get_resident_mebibytes(index) for index in NODE_INDEXES)
+    resident_mebibytes = statistics.median(cluster.get_resident_mebibytes(index) for index in NODE_RANGE)
     cluster.processes[0].terminate()
     cluster.processes[0].wait()
     launch_time = time.monotonic()
@@ -239,6 +243,10 @@ SCENARIOS: dict[str, Scenario] = {
     "reference": define_load("", "cpu_micros_per_document", "documents_per_second", "disk_bytes_per_document"),
     "45-copies": define_load("--shards=45"),
     "one-shard": define_load("--shards=1 --writers=64", "cpu_micros_per_document", "documents_per_second"),
+    **{
+        f"one-shard-{count}-writers": define_load(f"--shards=1 --writers={count}", "documents_per_second")
+        for count in (1, 4, 16)
+    },
     "many-indices": define_load("--indices=30 --shards=2"),
     "dynamic-mapping": define_load("--mapping=dynamic"),
     "client-ids": define_load("--client-ids"),
@@ -255,7 +263,7 @@ SCENARIOS: dict[str, Scenario] = {
     "bulk-10000": define_load("--bulk-size=10000"),
     "overwrite": define_load("--workload=overwrite --shards=1 --writers=64 --bulk-size=300", "documents_per_second"),
     "put": define_load("--workload=put --writers=64", "documents_per_second"),
-    "get": define_load("--workload=get --writers=64", "documents_per_second"),
+    "get": define_load("--workload=get --writers=64 --keys=300000", "documents_per_second"),
     "fixed-rate": define_load("--rate=14000 --searches-per-second=24", "latency_ms.p99", *SEARCH_METRICS),
     "70-percent": Scenario(partial(measure_relative_load, 0.7, 128), ("latency_ms.p99",)),
     "overload": Scenario(

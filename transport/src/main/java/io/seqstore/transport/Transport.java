@@ -25,12 +25,15 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +71,11 @@ public final class Transport implements AutoCloseable {
     private final PendingRequests localRequests = new PendingRequests();
     private final EventLoop localDeliveryLoop;
     private final AtomicLong nextCorrelationId = new AtomicLong();
+
+    /** At most one thread per route. They are platform threads because a name lookup pins a virtual one. */
+    private final ExecutorService connectExecutor =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("connect", true));
+
     private volatile String clusterUuid = "";
     private volatile boolean closed;
 
@@ -87,6 +95,8 @@ public final class Transport implements AutoCloseable {
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.AUTO_READ, false)
+                // The accepting side sends no pings, so only this closes the connection of a peer that lost power.
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(createInitializer(channel -> {
                     if (tls != null) {
                         channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
@@ -186,6 +196,7 @@ public final class Transport implements AutoCloseable {
         sharedGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         controlTermination.awaitUninterruptibly();
         dataTermination.awaitUninterruptibly();
+        connectExecutor.shutdown();
         TransportException failure = new TransportException("node [" + nodeName + "] is shutting down", true);
         localRequests.failAll(failure);
         connections
@@ -278,12 +289,21 @@ public final class Transport implements AutoCloseable {
                 route, nowNanos, (previous, now) -> Math.max(now, previous + RECONNECT_INTERVAL_NANOS));
         EventLoop eventLoop = selectEventLoop(route.lane);
         eventLoop.schedule(
-                () -> openChannel(route, connection, eventLoop), connectNanos - nowNanos, TimeUnit.NANOSECONDS);
+                () -> connectExecutor.execute(() -> openChannel(route, connection, eventLoop)),
+                connectNanos - nowNanos,
+                TimeUnit.NANOSECONDS);
         return connection;
     }
 
+    /** Blocks on the name lookup, which on an I/O thread would delay heartbeats and writes to other peers. */
     private void openChannel(Route route, OutboundConnection connection, EventLoop eventLoop) {
         Endpoint endpoint = route.endpoint;
+        InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
+        if (address.isUnresolved()) {
+            connection.setCloseReason(new UnknownHostException("cannot resolve host [" + endpoint.host() + "]"));
+            removeConnection(route, connection);
+            return;
+        }
         ChannelFuture connected = new Bootstrap()
                 .group(eventLoop)
                 .channel(NioSocketChannel.class)
@@ -296,7 +316,7 @@ public final class Transport implements AutoCloseable {
                     }
                     channel.pipeline().addLast(connection);
                 }))
-                .connect(endpoint.host(), endpoint.port());
+                .connect(address);
         connected.addListener(ignored -> {
             if (connected.isSuccess()) {
                 connection.startWriting(connected.channel());

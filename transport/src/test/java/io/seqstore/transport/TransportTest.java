@@ -90,6 +90,30 @@ class TransportTest {
     }
 
     @Test
+    void blockedNameLookupDelaysNoOtherConnection() throws Exception {
+        Transport sender = startTransport("sender");
+        Endpoint receiver = startTransport("receiver").getLocalEndpoint();
+        CompletableFuture<WireReader> unresolved = sender.request(
+                new Endpoint(BlockingResolverProvider.HOST, receiver.port()),
+                Lane.CONTROL,
+                ECHO,
+                new WireWriter(),
+                TIMEOUT);
+        try {
+            BlockingResolverProvider.LOOKUP_STARTED.get(30, TimeUnit.SECONDS);
+            assertThat(sender.request(
+                            receiver, Lane.CONTROL, ECHO, new WireWriter().writeByteArray(new byte[1]), TIMEOUT))
+                    .succeedsWithin(Duration.ofSeconds(30));
+        } finally {
+            BlockingResolverProvider.RELEASE.complete(true);
+        }
+        assertThat(getFailure(unresolved))
+                .isInstanceOfSatisfying(
+                        TransportException.class,
+                        failure -> assertThat(failure.isPossiblyDelivered()).isFalse());
+    }
+
+    @Test
     void reportsHandlerFailuresAndTimeouts() throws IOException {
         Transport sender = startTransport("sender");
         Transport receiver = startTransport("receiver");

@@ -58,10 +58,6 @@ public final class SourceBlocks {
         return firstSourceIndices[blocks.size()];
     }
 
-    public int getBlockCount() {
-        return blocks.size();
-    }
-
     public long getRawBytes() {
         long total = 0;
         for (Block block : blocks) {

@@ -42,11 +42,6 @@ public final class WriteRequest {
         sources.writeTo(writer);
     }
 
-    /** Returns the same items under another id, which is safe only if no primary can have executed this request. */
-    public WriteRequest withRequestId(RequestId newRequestId) {
-        return new WriteRequest(newRequestId, items, sources);
-    }
-
     public RequestId getRequestId() {
         return requestId;
     }

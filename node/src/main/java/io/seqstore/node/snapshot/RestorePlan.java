@@ -42,6 +42,16 @@ public record RestorePlan(
         return indices;
     }
 
+    /** Returns the aliases that the restore creates or extends. */
+    public List<String> listAliasNames() {
+        return snapshot.groups().entrySet().stream()
+                .filter(entry -> includeAliases
+                        && !entry.getValue().isDataStream()
+                        && !selectMembers(entry.getValue()).isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     void addChanges(IndexPlanner planner) {
         selectIndices().forEach((targetName, index) -> addIndex(planner, targetName, index));
         snapshot.groups().forEach((name, group) -> addGroup(planner, name, group));
@@ -74,9 +84,14 @@ public record RestorePlan(
     }
 
     /** A renamed index joins no group, where it would duplicate the documents of the original. */
+    private List<IndexGroup.Member> selectMembers(IndexGroup group) {
+        return group.members().stream()
+                .filter(member -> member.indexName().equals(targetNames.get(member.indexName())))
+                .toList();
+    }
+
     private void addGroup(IndexPlanner planner, String name, IndexGroup group) {
-        List<IndexGroup.Member> members = new ArrayList<>(group.members());
-        members.removeIf(member -> !member.indexName().equals(targetNames.get(member.indexName())));
+        List<IndexGroup.Member> members = new ArrayList<>(selectMembers(group));
         if (!group.isDataStream() && includeAliases) {
             members.forEach(member -> planner.addAlias(name, member.indexName(), member.isWriteIndex()));
         } else if (group.isDataStream() && !members.isEmpty()) {

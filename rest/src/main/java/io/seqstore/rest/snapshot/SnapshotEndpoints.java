@@ -153,13 +153,13 @@ public final class SnapshotEndpoints {
             authorizeIndex(request, Privilege.ADMIN, targetName);
             targetNames.put(name, targetName);
         }
-        CompletableFuture<?> completion = service.startRestore(
-                repository,
-                new RestorePlan(
-                        snapshot,
-                        targetNames,
-                        fields.getBoolean("include_aliases", true),
-                        fields.getBoolean(GLOBAL_STATE_FIELD, false)));
+        RestorePlan plan = new RestorePlan(
+                snapshot,
+                targetNames,
+                fields.getBoolean("include_aliases", true),
+                fields.getBoolean(GLOBAL_STATE_FIELD, false));
+        plan.listAliasNames().forEach(alias -> authorizeIndex(request, Privilege.ADMIN, alias));
+        CompletableFuture<?> completion = service.startRestore(repository, plan);
         return respondToStart(request, () -> {
             completion.join();
             return renderIndices(snapshot, targetNames);

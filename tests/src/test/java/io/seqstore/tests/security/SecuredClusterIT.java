@@ -56,6 +56,7 @@ class SecuredClusterIT {
         assertThat(runSecurityInit(securityDirectory, "node-3=127.0.0.1")).isZero();
         cluster = TestCluster.builder(3)
                 .withSetting("security.directory", securityDirectory + "/{node}")
+                .withSetting("path.repo", directory.resolve("backups").toString())
                 .create();
         cluster.startNodes("node-1", "node-2", "node-3");
         SSLContext context = ((JdkSslContext) SslContextBuilder.forClient()
@@ -184,6 +185,25 @@ class SecuredClusterIT {
         assertThat(manager.put("/_security/user/other", "{\"password\": \"password\", \"roles\": [\"superuser\"]}")
                         .status())
                 .isEqualTo(403);
+    }
+
+    @Test
+    void restoreRequiresPrivilegeOnAliases() {
+        admin.put("/owned", "{\"aliases\": {\"foreign\": {}}}").requireSuccess();
+        admin.put("/_snapshot/backups", "{\"type\": \"fs\", \"settings\": {\"location\": \"main\"}}")
+                .requireSuccess();
+        admin.put("/_snapshot/backups/first?wait_for_completion", "{\"indices\": \"owned\"}")
+                .requireSuccess();
+        admin.delete("/owned").requireSuccess();
+        JsonClient owner = createApiKey(
+                "owner",
+                "1d",
+                "{\"cluster\": [\"manage\"], \"indices\": [{\"names\": [\"owned\"], \"privileges\": [\"all\"]}]}");
+        String restorePath = "/_snapshot/backups/first/_restore?wait_for_completion";
+
+        assertThat(owner.post(restorePath, "{}").status()).isEqualTo(403);
+        owner.post(restorePath, "{\"include_aliases\": false}").requireSuccess();
+        assertThat(admin.get("/_alias/foreign").status()).isEqualTo(404);
     }
 
     @Test

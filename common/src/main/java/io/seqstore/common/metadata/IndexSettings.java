@@ -55,9 +55,10 @@ public final class IndexSettings {
                     + "|routing|search|shard|soft_deletes|sort|store|translog|write)\\..+)");
 
     /** Elasticsearch settings that would change results, and are accepted only when they are switched off. */
-    private static final Pattern UNSUPPORTED_KEYS =
-            Pattern.compile("index\\.(default_pipeline|final_pipeline|lifecycle\\.(parse_)?origination_date|"
-                    + "blocks\\..+|analysis\\.analyzer\\.default(_search)?\\..+)");
+    private static final Pattern UNSUPPORTED_KEYS = Pattern.compile(
+            "index\\.(default_pipeline|final_pipeline|lifecycle\\.(parse_)?origination_date|"
+                    + "blocks\\..+|analysis\\.normalizer\\.lowercase\\..+|"
+                    + "analysis\\.analyzer\\.(default|default_search|standard|simple|whitespace|keyword|stop|english)\\..+)");
 
     private final SortedMap<String, String> values;
     private final int shardCount;

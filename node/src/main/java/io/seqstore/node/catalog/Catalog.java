@@ -33,6 +33,11 @@ public final class Catalog {
                 : IndexDefinition.EMPTY;
     }
 
+    /** Returns the index settings whose default in this cluster differs from that in {@link IndexSettings}. */
+    public Map<String, String> getDefaultSettings() {
+        return defaults.settings();
+    }
+
     public MetadataAccess getMetadataAccess() {
         return metadataAccess;
     }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.search.mapping.Mapping;
@@ -11,6 +13,7 @@ import io.seqstore.search.query.JsonFields;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +29,10 @@ public record IndexDefinition(
         Map<String, String> settings, List<JsonNode> mappings, Map<String, Optional<Boolean>> aliases) {
     static final IndexDefinition EMPTY = new IndexDefinition(Map.of(), List.of(), Map.of());
 
+    /** Rollover and restore rely on these settings to identify their own indices. */
+    private static final Set<String> INTERNAL_KEYS = Set.of(
+            RolloverService.SOURCE_INDEX_ID_KEY, IndexPlanner.PROVIDED_NAME_KEY, IndexSettings.RESTORE_SOURCE_KEY);
+
     /** Parses an object that has no other keys. */
     public static IndexDefinition parse(String owner, @Nullable JsonNode body) {
         if (body == null) {
@@ -39,8 +46,8 @@ public record IndexDefinition(
 
     public static IndexDefinition readFrom(JsonFields fields) {
         Map<String, String> settings = new TreeMap<>();
-        flattenSettings(getObject(fields, "settings"))
-                .forEach((key, value) -> value.ifPresent(text -> settings.put(IndexSettings.normalizeKey(key), text)));
+        readSettings(getObject(fields, "settings"))
+                .forEach((key, value) -> value.ifPresent(text -> settings.put(key, text)));
         Map<String, Optional<Boolean>> aliases = new TreeMap<>();
         getObject(fields, "aliases")
                 .forEachEntry(
@@ -57,7 +64,21 @@ public record IndexDefinition(
         return isWriteIndex;
     }
 
-    /** Flattens nested settings to dotted keys. A JSON null, which resets a setting, gives an empty value. */
+    /** Flattens a client's settings to normalized keys. A JSON null, which resets a setting, gives an empty value. */
+    public static Map<String, Optional<String>> readSettings(JsonNode settings) {
+        Map<String, Optional<String>> values = new TreeMap<>();
+        flattenSettings(settings).forEach((key, value) -> values.put(IndexSettings.normalizeKey(key), value));
+        for (String key : values.keySet()) {
+            if (INTERNAL_KEYS.contains(key)) {
+                throw StoreException.ofIllegalArgument("setting [" + key + "] is internal and cannot be changed");
+            }
+            if (Wildcards.isPattern(key)) {
+                throw StoreException.ofIllegalArgument("a wildcard in setting [" + key + "] is not supported");
+            }
+        }
+        return values;
+    }
+
     public static Map<String, Optional<String>> flattenSettings(JsonNode settings) {
         Map<String, Optional<String>> values = new TreeMap<>();
         settings.forEachEntry((key, value) -> {

@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +25,10 @@ public final class IndexPlanner {
 
     /** Every group change and index deletion rewrites one entry, so that no group ever names a deleted index. */
     private static final EntryType<Boolean> LOCKS = new EntryType<>("catalog_lock", Boolean.class);
+
+    /** Dynamic mapping would make a timestamp in epoch milliseconds a long, which no date query matches. */
+    private static final IndexDefinition DATA_STREAM_DEFAULTS = new IndexDefinition(
+            Map.of(), List.of(Mapping.EMPTY.toJson(List.of(FieldCatalog.createField("@timestamp", "date")))), Map.of());
 
     private final ClusterMetadata metadata;
     private final IndexDefinition defaults;
@@ -70,8 +75,10 @@ public final class IndexPlanner {
 
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
     String createBackingIndex(String dataStreamName, long generation, IndexDefinition overrides) {
-        IndexDefinition definition =
-                Templates.matchTemplates(metadata, dataStreamName).definition().withOverrides(overrides);
+        IndexDefinition definition = DATA_STREAM_DEFAULTS
+                .withOverrides(
+                        Templates.matchTemplates(metadata, dataStreamName).definition())
+                .withOverrides(overrides);
         if (!definition.aliases().isEmpty()) {
             throw StoreException.ofIllegalArgument(
                     "[aliases] are not supported on data stream [" + dataStreamName + "]");
@@ -107,7 +114,6 @@ public final class IndexPlanner {
     }
 
     public void deleteDataStream(String name) {
-
         editedGroups.put(name, new IndexGroup(true, List.of()));
         // Selecting by name includes the successor left by an interrupted rollover.
         metadata.getIndices().stream()

@@ -72,18 +72,26 @@ public record LifecyclePolicy(
                 && nowMillis - Math.max(rolloverMillis, index.creationTimeMillis()) >= deleteAge.toMillis();
     }
 
-    private static LifecyclePolicy parse(JsonNode json) {
+    static LifecyclePolicy parse(JsonNode json) {
         JsonFields policy = new JsonFields("policy", json);
         JsonFields phases = new JsonFields("phases", policy.requireNode("phases"));
         policy.ignoreKeys("_meta", "deprecated");
         policy.rejectUnreadKeys();
         RolloverConditions rollover = null;
         Duration deleteAge = null;
+        // Phases run in order, so one without a min_age starts no earlier than its predecessor.
+        Duration phaseAge = Duration.ZERO;
         for (String phaseName : List.of("hot", "warm", "cold", "delete")) {
             JsonFields phase = new JsonFields(phaseName, IndexDefinition.getObject(phases, phaseName));
             Duration minimumAge = phase.getParsed("min_age", Duration.ZERO, Quantities::parseDuration);
             if (minimumAge.isNegative()) {
                 throw StoreException.ofIllegalArgument("[min_age] of phase [" + phaseName + "] must not be negative");
+            }
+            if (minimumAge.compareTo(phaseAge) >= 0) {
+                phaseAge = minimumAge;
+            } else if (!minimumAge.isZero()) {
+                throw StoreException.ofIllegalArgument(
+                        "[min_age] of phase [" + phaseName + "] is below the [min_age] of an earlier phase");
             }
             JsonFields actions = new JsonFields(phaseName + ".actions", IndexDefinition.getObject(phase, "actions"));
             if (phaseName.equals("hot") && actions.getNode("rollover") != null) {
@@ -92,7 +100,7 @@ public record LifecyclePolicy(
                     throw StoreException.ofIllegalArgument("[rollover] requires a max_* condition");
                 }
             } else if (phaseName.equals("delete") && actions.getNode("delete") != null) {
-                deleteAge = minimumAge;
+                deleteAge = phaseAge;
             }
             actions.ignoreKeys("set_priority", "forcemerge", "shrink", "allocate", "migrate", "unfollow");
             actions.rejectUnreadKeys();

@@ -16,11 +16,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code _cat} tables that are built from copy statistics: shards, recovery and indices. */
 record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<CopyStatistics> copies) {
@@ -60,8 +62,7 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
             .addColumn("index,i,idx", RecoveryRow::indexName)
             .addColumn("shard,s,sh", row -> row.copy.status().shardId().shardNumber())
             .addColumn("time,t,ti", row -> Duration.ofMillis(row.recovery.durationMillis()))
-            .addColumn(
-                    "type,ty", row -> row.recovery.sourceNode().equals(row.copy.nodeName()) ? "existing_store" : "peer")
+            .addColumn("type,ty", RecoveryRow::getType)
             .addColumn("stage,st", row -> switch (row.recovery.stage()) {
                 case FILE_COPY -> "index";
                 case REPLAY -> "translog";
@@ -78,7 +79,9 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
             .addColumn("ops_kept", row -> row.recovery.keptOperationCount())
             .addColumn("ops_rolled_back", row -> row.recovery.rolledBackOperationCount())
             .addColumn("reason", row -> row.recovery.reason())
-            .addOptionalColumn("start_time_millis,start_millis", row -> row.recovery.startMillis());
+            .addOptionalColumn(
+                    "start_time_millis,start_millis",
+                    row -> Optional.of(row.recovery.startMillis()).filter(millis -> millis > 0));
 
     private static final CatTable<IndexRow> INDICES = new CatTable<IndexRow>()
             .addColumn("health,h", IndexRow::health)
@@ -93,7 +96,9 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
                     row -> new Bytes(row.copies.stream()
                             .mapToLong(CopyStatistics::storeBytes)
                             .sum()))
-            .addColumn("pri.store.size", row -> new Bytes(row.sumPrimaries(CopyStatistics::storeBytes)))
+            .addColumn(
+                    "pri.store.size",
+                    row -> row.sumPrimaries(CopyStatistics::storeBytes).map(Bytes::new))
             .addOptionalColumn("creation.date,cd", row -> row.index.creationTimeMillis())
             .addOptionalColumn("creation.date.string,cds", row -> Instant.ofEpochMilli(row.index.creationTimeMillis()));
 
@@ -105,14 +110,25 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
             Optional<NodeMetadata> node,
             Optional<CopyStatistics> copy) {}
 
-    private record RecoveryRow(String indexName, CopyStatistics copy, RecoveryStatus recovery) {}
+    private record RecoveryRow(String indexName, CopyStatistics copy, RecoveryStatus recovery, boolean isFirstTerm) {
+        String getType() {
+            if (!recovery.sourceNode().equals(copy.nodeName())) {
+                return "peer";
+            }
+            return isFirstTerm ? "empty_store" : "existing_store";
+        }
+    }
 
     private record IndexRow(IndexMetadata index, ClusterHealth.Status health, List<CopyStatistics> copies) {
-        long sumPrimaries(ToLongFunction<CopyStatistics> measure) {
-            return copies.stream()
+        /** Returns no value unless every primary reported, because a partial sum would look like lost documents. */
+        Optional<Long> sumPrimaries(ToLongFunction<CopyStatistics> measure) {
+            Map<ShardId, Long> values = new HashMap<>();
+            copies.stream()
                     .filter(copy -> copy.status().primary())
-                    .mapToLong(measure)
-                    .sum();
+                    .forEach(copy -> values.put(copy.status().shardId(), measure.applyAsLong(copy)));
+            return values.size() < index.getShardCount()
+                    ? Optional.empty()
+                    : values.values().stream().reduce(Long::sum);
         }
     }
 
@@ -158,15 +174,40 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
         boolean isActiveOnly = request.getBooleanParameter("active_only", false);
         List<RecoveryRow> rows = new ArrayList<>();
         for (CopyStatistics copy : copies) {
-            RecoveryStatus recovery = copy.status().recovery();
+            ShardId shardId = copy.status().shardId();
+            RecoveryStatus recovery = findRecovery(copy);
             if (recovery != null && !(isActiveOnly && recovery.stage() == RecoveryStatus.Stage.DONE)) {
                 rows.add(new RecoveryRow(
-                        metadata.getIndex(copy.status().shardId().indexId()).name(), copy, recovery));
+                        metadata.getIndex(shardId.indexId()).name(),
+                        copy,
+                        recovery,
+                        metadata.getShard(shardId).primaryTerm() == 1));
             }
         }
         rows.sort(Comparator.comparing(RecoveryRow::indexName)
                 .thenComparing(row -> row.copy.status().shardId()));
         return RECOVERIES.renderRows(request, rows);
+    }
+
+    /** A copy that opened as the primary had no catch-up, so all its counts are 0. */
+    private static @Nullable RecoveryStatus findRecovery(CopyStatistics copy) {
+        if (copy.status().recovery() != null || !copy.status().primary()) {
+            return copy.status().recovery();
+        }
+        return new RecoveryStatus(
+                RecoveryStatus.Mode.OPERATIONS,
+                RecoveryStatus.Stage.DONE,
+                "opened as the primary",
+                copy.nodeName(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0);
     }
 
     RestResponse renderIndices(RestRequest request) {

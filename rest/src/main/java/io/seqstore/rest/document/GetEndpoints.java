@@ -99,6 +99,7 @@ public final class GetEndpoints {
         Map<String, CompletableFuture<ClusterMetadata>> metadataByName = new HashMap<>();
         ArrayDeque<CompletableFuture<Result>> pendingResults = new ArrayDeque<>();
         JsonOutput output = new JsonOutput(4096).appendRaw("{\"docs\":[");
+        int unavailableCount = 0;
         for (int i = 0; i < lookups.size(); i++) {
             while (pendingResults.size() < MAX_CONCURRENT_GETS && i + pendingResults.size() < lookups.size()) {
                 Lookup lookup = lookups.get(i + pendingResults.size());
@@ -112,14 +113,17 @@ public final class GetEndpoints {
                 result.document.ifPresent(document -> request.getBody().reserveMemory(3L * document.source().length));
                 appendDocument(output, result);
             } catch (CompletionException failure) {
+                StoreException error = StoreException.from(failure);
+                unavailableCount += error.getStatus() == 503 ? 1 : 0;
+                if (unavailableCount == lookups.size()
+                        && request.getParameter("preference", "").contains("_only_")) {
+                    throw error;
+                }
                 ObjectNode item = Json.MAPPER
                         .createObjectNode()
                         .put("_index", lookups.get(i).indexName)
                         .put("_id", lookups.get(i).id);
-                item.set(
-                        "error",
-                        RestResponse.createErrorBody(StoreException.from(failure))
-                                .get("error"));
+                item.set("error", RestResponse.createErrorBody(error).get("error"));
                 output.appendRaw(item.toString());
             }
         }

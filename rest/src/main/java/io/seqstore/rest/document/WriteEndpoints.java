@@ -14,6 +14,7 @@ import io.seqstore.rest.http.Router;
 import io.seqstore.rest.indices.IndexParameters;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,8 @@ public final class WriteEndpoints {
     private static final int MAX_INLINE_BYTES = 16 * 1024;
     /** Far longer than a failover, because some shippers discard whatever fails. */
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final Catalog catalog;
     private final WriteService writeService;
@@ -51,7 +54,7 @@ public final class WriteEndpoints {
 
     public void register(Router router) {
         addWriteRoute(router, "POST,PUT", "/_bulk", "/{index}/_bulk")
-                .acceptParameters("routing", "pipeline", "require_alias", "require_data_stream")
+                .acceptParameters("routing", "pipeline", "require_alias", "require_data_stream", "_source")
                 .handleAsync(this::writeBulk);
         // rsyslog posts to the path of a mapping type, which defaults to "events".
         addWriteRoute(router, "POST", "/{index}/_doc", "/{index}/events")
@@ -67,7 +70,7 @@ public final class WriteEndpoints {
                 .handleAsync(request -> writeDocument(request, WriteAction.CREATE));
         addWriteRoute(router, "POST", "/{index}/_update/{id}")
                 .acceptParameters(WriteHeader.OPTION_NAMES)
-                .acceptParameters("retry_on_conflict")
+                .acceptParameters("retry_on_conflict", "_source")
                 .handleAsync(request -> writeDocument(request, WriteAction.UPDATE));
         addWriteRoute(router, "DELETE", "/{index}/_doc/{id}")
                 .acceptParameters(WriteHeader.OPTION_NAMES)
@@ -99,14 +102,19 @@ public final class WriteEndpoints {
 
     private WriteItems parseDocument(RestRequest request, WriteAction action) {
         RequestBody body = request.getBody();
-        int length = action == WriteAction.DELETE ? 0 : body.getLength();
+        int end = body.getOffset() + body.getLength();
+        int markEnd = Math.min(end, body.getOffset() + BYTE_ORDER_MARK.length);
+        int start =
+                Arrays.equals(body.getArray(), body.getOffset(), markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+                        ? markEnd
+                        : body.getOffset();
         if (action != WriteAction.DELETE) {
-            new JsonValidator(body.getArray(), body.getOffset() + length, false).validateDocument(body.getOffset());
+            new JsonValidator(body.getArray(), end, false).validateDocument(start);
         }
         WriteItems items = new WriteItems(body.getArray(), maxDocumentBytes);
         WriteHeader header = items.createHeader(
                 action, request.getRequiredParameter("index"), request.getParameter("id"), request::getParameter);
-        items.addItem(header, body.getOffset(), length);
+        items.addItem(header, start, action == WriteAction.DELETE ? 0 : end - start);
         return items;
     }
 
@@ -114,6 +122,7 @@ public final class WriteEndpoints {
             RestRequest request, Supplier<WriteItems> parser, Function<WriteResponse, RestResponse> renderer) {
         Duration timeout = request.getDurationParameter("timeout", DEFAULT_TIMEOUT);
         String refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
+        request.getChoiceParameter("_source", "false");
 
         Executor executor = request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : workers;
         return CompletableFuture.completedFuture(parser)

@@ -211,11 +211,12 @@ public final class RestRequest {
     /** Returns the percent-decoded segments. An inner empty segment is kept, so {@code /a//b} is not {@code /a/b}. */
     static List<String> splitPath(String path) {
         List<String> segments = new ArrayList<>(4);
-        for (String segment : decodeRawUtf8(path).split("/")) {
+        for (String segment : path.split("/")) {
             if (segment.indexOf('%') >= 0) {
-                segments.add(QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")));
+                segments.add(
+                        decodeRawUtf8(QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"), ISO_8859_1)));
             } else if (!segment.isEmpty() || !segments.isEmpty()) {
-                segments.add(segment);
+                segments.add(decodeRawUtf8(segment));
             }
         }
         return segments;
@@ -223,6 +224,12 @@ public final class RestRequest {
 
     /** Netty reads the request line as ISO-8859-1, but curl sends unescaped UTF-8. */
     private static String decodeRawUtf8(String text) {
-        return new String(text.getBytes(ISO_8859_1), UTF_8);
+        byte[] bytes = text.getBytes(ISO_8859_1);
+        String decoded = new String(bytes, UTF_8);
+        // Replacing invalid bytes would make different document ids equal.
+        if (decoded.indexOf('\uFFFD') >= 0 && !Arrays.equals(bytes, decoded.getBytes(UTF_8))) {
+            throw new IllegalArgumentException("[" + decoded + "] in the request line is not valid UTF-8");
+        }
+        return decoded;
     }
 }

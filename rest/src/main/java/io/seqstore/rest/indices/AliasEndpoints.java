@@ -66,12 +66,15 @@ public record AliasEndpoints(Catalog catalog) {
         String names = request.getParameter("name", "*");
         ObjectNode response = Json.MAPPER.createObjectNode();
         for (IndexMetadata index : resolved.indices()) {
-            ObjectNode aliases = renderAliases(resolved.metadata(), index.name(), List.of(names.split(",")));
+            ObjectNode aliases = renderAliases(
+                    resolved.metadata(),
+                    index.name(),
+                    Stream.of(names.split(",")).map(AliasEndpoints::toPattern).toList());
             if (!aliases.isEmpty() || request.getParameter("name") == null) {
                 response.putObject(index.name()).set("aliases", aliases);
             }
         }
-        if (response.isEmpty() && !Wildcards.isPattern(names)) {
+        if (response.isEmpty() && !Wildcards.isPattern(toPattern(names))) {
             throw createMissingAliasError(names);
         }
         return RestResponse.ofJson(response);
@@ -141,13 +144,17 @@ public record AliasEndpoints(Catalog catalog) {
         boolean isRemoved = false;
         for (String alias : aliases) {
             for (IndexMetadata index : indices) {
-                isRemoved |= planner.removeAliases(alias, index.name());
+                isRemoved |= planner.removeAliases(toPattern(alias), index.name());
             }
         }
         if (!isRemoved && mustExist.equals("true")) {
             throw createMissingAliasError(String.join(",", aliases));
         }
         return isRemoved || mustExist.equals("false");
+    }
+
+    private static String toPattern(String alias) {
+        return alias.equals("_all") ? "*" : alias;
     }
 
     private static List<String> requireNames(JsonFields fields, String singularKey, String pluralKey) {

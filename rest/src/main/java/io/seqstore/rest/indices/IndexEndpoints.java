@@ -12,17 +12,20 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.MappingUpdates;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -57,7 +60,15 @@ public final class IndexEndpoints {
         addDescriptionRoute(router, List.of("aliases", "mappings", "settings"), "/{index}");
         addDescriptionRoute(router, List.of("mappings"), "/_mapping", "/{index}/_mapping");
         addDescriptionRoute(
-                router, List.of("settings"), "/_settings", "/{index}/_settings", "/{index}/_settings/{name}");
+                router,
+                List.of("settings"),
+                "/_settings",
+                "/_settings/{name}",
+                "/{index}/_settings",
+                "/{index}/_settings/{name}");
+        router.addRoute(Privilege.READ, "GET", "/_mapping/field/{fields}", "/{index}/_mapping/field/{fields}")
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
+                .handleBlocking(this::describeFields);
         router.addRoute(Privilege.ADMIN, "PUT", "/_settings", "/{index}/_settings")
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .handleBlocking(this::updateSettings);
@@ -113,17 +124,43 @@ public final class IndexEndpoints {
             }
             if (sections.contains("mappings")) {
                 FieldCatalog fields = fieldCatalogs.get(index.name());
-                String mapping = Mapping.parse(index.getMappingJson())
-                        .toJson(fields == null ? List.of() : fields.getDynamicFields())
-                        .toString();
-                request.getBody().reserveMemory(3L * mapping.length());
-                description.putRawValue("mappings", new RawValue(mapping));
+                ObjectNode mappings = Mapping.parse(index.getMappingJson())
+                        .toJson(fields == null ? List.of() : fields.getDynamicFields());
+                addMappings(request, mappings, description);
             }
             if (sections.contains("settings")) {
                 addSettings(request, index, description);
             }
         }
         return RestResponse.ofJson(response);
+    }
+
+    private RestResponse describeFields(RestRequest request) {
+        List<String> patterns = request.getListParameter("fields");
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        fieldCatalogReader
+                .apply(IndexParameters.resolveIndices(catalog, request).indices())
+                .forEach((indexName, fields) -> {
+                    ObjectNode mappings = Json.MAPPER.createObjectNode();
+                    for (String name : fields.getFieldNames()) {
+                        if (Wildcards.matchesAny(patterns, name)) {
+                            mappings.putObject(name)
+                                    .put("full_name", name)
+                                    .putObject("mapping")
+                                    .set(
+                                            name.substring(name.lastIndexOf('.') + 1),
+                                            fields.getVariants(name).getFirst().definition());
+                        }
+                    }
+                    addMappings(request, mappings, response.putObject(indexName));
+                });
+        return RestResponse.ofJson(response);
+    }
+
+    private static void addMappings(RestRequest request, ObjectNode mappings, ObjectNode description) {
+        String json = mappings.toString();
+        request.getBody().reserveMemory(3L * json.length());
+        description.putRawValue("mappings", new RawValue(json));
     }
 
     private static void addSettings(RestRequest request, IndexMetadata index, ObjectNode description) {
@@ -174,9 +211,10 @@ public final class IndexEndpoints {
         ObjectNode body = request.parseJsonBody();
         Map<String, String> values = new HashMap<>();
         List<String> removedKeys = new ArrayList<>();
-        IndexDefinition.flattenSettings(body.size() == 1 && body.has("settings") ? body.get("settings") : body)
-                .forEach((key, value) ->
-                        value.ifPresentOrElse(text -> values.put(key, text), () -> removedKeys.add(key)));
+        IndexDefinition.readSettings(body.size() == 1 && body.has("settings") ? body.get("settings") : body)
+                .forEach((key, value) -> value.or(() ->
+                                Optional.ofNullable(catalog.getDefaultSettings().get(key)))
+                        .ifPresentOrElse(text -> values.put(key, text), () -> removedKeys.add(key)));
         if (values.isEmpty() && removedKeys.isEmpty()) {
             throw StoreException.ofIllegalArgument("the request body has no settings to update");
         }
@@ -185,13 +223,19 @@ public final class IndexEndpoints {
 
     private RestResponse updateMappings(RestRequest request) {
         ObjectNode update = request.parseJsonBody();
+        Map<String, List<FieldMapping>> dynamicFields = new HashMap<>();
+        fieldCatalogReader
+                .apply(IndexParameters.resolveIndices(catalog, request).indices())
+                .forEach((name, fields) -> dynamicFields.put(name, fields.getDynamicFields()));
         return changeIndices(
                 request,
                 index -> new MetadataChange.PutMapping(
                         index.indexId(),
                         index.getMappingVersion(),
-                        Mapping.parse(index.getMappingJson())
-                                .merge(update)
+                        MappingUpdates.applyUpdate(
+                                        Mapping.parse(index.getMappingJson()),
+                                        dynamicFields.getOrDefault(index.name(), List.of()),
+                                        update)
                                 .toJson()
                                 .toString()));
     }

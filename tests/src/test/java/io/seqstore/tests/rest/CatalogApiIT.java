@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,55 @@ class CatalogApiIT extends SharedCluster {
     }
 
     @Test
+    void checksMappingUpdatesAgainstDynamicFields() {
+        first.sendRequest("POST /dynamic/_doc {'text':'Two words','object':{'a':1},'mixed':1}");
+        first.sendRequest("POST /dynamic/_doc {'mixed':1.5}");
+        String update = "PUT /dynamic/_mapping {'properties':{%s}}";
+        second.checkError(update.formatted("'text':{'type':'keyword'}"), 400, "from type [text] to [keyword]");
+        second.checkError(update.formatted("'object':{'type':'long'}"), 400, "from type [object] to [long]");
+        second.checkError(update.formatted("'text.a':{'type':'long'}"), 400, "from type [text] to [object]");
+        second.sendRequest(update.formatted("'mixed':{'type':'float'}"));
+        second.sendRequest(update.formatted("'text':{'type':'text','fields':{'raw':{'type':'keyword'}}}"));
+        first.sendRequest("POST /dynamic/_doc?refresh=true {'text':'Two words'}");
+        first.checkResponse("POST /dynamic/_count {'query':{'term':{'text.keyword':'Two words'}}}", 200, "{'count':2}");
+        first.checkText(
+                "GET /dynamic/_mapping/field/*.raw",
+                "{'dynamic':{'mappings':{'text.raw':{'full_name':'text.raw','mapping':{'raw':{'type':'keyword'}}}}}}");
+    }
+
+    @Test
+    void mapsDataStreamTimestampAsDate() {
+        first.sendRequest("POST /logs-epoch-default/_doc {'@timestamp':1710063000000}");
+        first.sendRequest("POST /logs-epoch-default/_doc?refresh=true {'@timestamp':'2024-03-10T09:30:00Z'}");
+        second.checkResponse("GET /logs-epoch-default/_count?q=@timestamp:2024-03-10", 200, "{'count':2}");
+    }
+
+    @Test
+    void refusesInternalAndUnsupportedSettings() {
+        first.sendRequest("PUT /guarded");
+        for (String key : List.of("lifecycle.rollover_source_id", "index.lifecycle.provided_name", "restore.source")) {
+            first.checkError("PUT /forged {'settings':{'" + key + "':'1'}}", 400, "internal");
+            first.checkError("PUT /guarded/_settings {'" + key + "':'1'}", 400, "internal");
+            first.checkError("PUT /guarded/_settings {'" + key + "':null}", 400, "internal");
+        }
+        first.checkError("PUT /guarded/_settings {'refresh*':null}", 400, "wildcard");
+        first.checkError(
+                "PUT /redefined {'settings':{'analysis':{'analyzer':{'english':{'tokenizer':'keyword'}}}}}",
+                400,
+                "analyzer.english");
+    }
+
+    @Test
+    void resetsReplicaCountToZeroOnSingleNode() throws Exception {
+        try (TestCluster singleNode = TestCluster.start(1)) {
+            RestChecker checker = new RestChecker(singleNode.getClient("node-1"));
+            checker.sendRequest("PUT /reset {'settings':{'number_of_replicas':1}}");
+            checker.sendRequest("PUT /reset/_settings {'number_of_replicas':null}");
+            checker.checkResponse("POST /reset/_doc {}", 201, "{'_shards':{'total':1}}");
+        }
+    }
+
+    @Test
     void reportsReplicationState() {
         first.sendRequest("PUT /state?wait_for_active_shards=all");
         first.sendRequest(
@@ -49,7 +99,7 @@ class CatalogApiIT extends SharedCluster {
                 """);
         assertThat(second.sendRequest("GET /_cat/recovery/state?format=json&bytes=b")
                         .findValuesAsText("bytes_recovered"))
-                .containsOnly("0");
+                .containsExactly("0", "0", "0");
         second.checkResponse("GET /_cat/indices/state?format=json", 200, "[{'health':'green','docs.count':'1'}]");
         second.checkResponse("POST /state/_verify", 200, "{'consistent':true,'shards':[{'copies':[{},{},{}]}]}");
         second.checkResponse(
@@ -101,6 +151,7 @@ class CatalogApiIT extends SharedCluster {
         first.sendRequest(
                 "POST /_aliases {'actions':[{'add':{'index':'green','alias':'blue'}},{'remove_index':{'index':'blue'}}]}");
         second.checkText("GET /_alias/blue,current", "{'green':{'aliases':{'blue':{},'current':{}}}}");
+        second.checkResponse("GET /green/_alias/_all", 200, "{'green':{'aliases':{'current':{}}}}");
         second.sendRequest("DELETE /green/_alias/current");
         first.checkStatus("HEAD /_alias/current", 404);
     }

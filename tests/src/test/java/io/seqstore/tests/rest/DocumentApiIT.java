@@ -49,6 +49,19 @@ class DocumentApiIT extends SharedCluster {
     }
 
     @Test
+    void handlesByteOrderMarkAndInvalidIdEncoding() {
+        first.sendRequest("PUT /encodings/_doc/caf%EF%BF%BD \uFEFF{'a':1}");
+        first.checkError("PUT /encodings/_doc/caf%E9 {'a':2}", 400, "not valid UTF-8");
+        second.checkText("GET /encodings/_source/caf%EF%BF%BD", "{'a':1}");
+    }
+
+    @Test
+    void failsMultiGetWhoseRequiredCopyIsUnavailable() {
+        first.sendRequest("POST /pinned/_update/1?_source=false {'doc':{},'doc_as_upsert':true}");
+        second.checkError("POST /pinned/_mget?preference=_only_nodes:node-4 {'ids':['1','2']}", 503, "node-4");
+    }
+
+    @Test
     void appliesConditionsVersionsAndUpdates() {
         first.checkResponse("PUT /conditions/_create/1 {'a':1}", 201, "{'_seq_no':0}");
         first.checkError("PUT /conditions/_doc/1?op_type=create {}", 409, "version_conflict_engine_exception");

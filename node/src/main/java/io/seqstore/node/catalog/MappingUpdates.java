@@ -1,0 +1,37 @@
+package io.seqstore.node.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.Mapping;
+import java.util.Comparator;
+import java.util.List;
+
+/** Checks a mapping update against the dynamic fields, which are in the shards and not in the cluster metadata. */
+public final class MappingUpdates {
+    private MappingUpdates() {}
+
+    /**
+     * Returns the updated mapping. Each dynamic field that the update redefines becomes explicit first, so it keeps its multi-fields, and a change of its type throws a status 400 error.
+     */
+    public static Mapping applyUpdate(Mapping current, List<FieldMapping> dynamicFields, JsonNode update) {
+        Mapping requested = current.merge(update);
+        List<FieldMapping> redefinedFields = dynamicFields.stream()
+                .filter(field -> isDefined(requested, field.name()))
+                // The first variant of a path becomes explicit, so the update can select any of them.
+                .sorted(Comparator.comparing(field -> !hasSameType(requested, field)))
+                .toList();
+        return Mapping.parse(current.toJson(redefinedFields)).merge(update);
+    }
+
+    private static boolean isDefined(Mapping mapping, String path) {
+        return mapping.getField(path) != null
+                || mapping.isObject(path)
+                || mapping.getAliases().containsKey(path)
+                || mapping.findEnclosingField(path) != null;
+    }
+
+    private static boolean hasSameType(Mapping mapping, FieldMapping field) {
+        FieldMapping explicitField = mapping.getField(field.name());
+        return explicitField != null && explicitField.typeName().equals(field.typeName());
+    }
+}

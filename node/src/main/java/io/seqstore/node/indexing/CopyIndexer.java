@@ -90,6 +90,7 @@ final class CopyIndexer {
     }
 
     synchronized CompletableFuture<Void> flushIndex() {
+        sharing.expectFlushOffer();
         boolean clean = getBacklog() == 0
                 && runningTasks.isEmpty()
                 && (opened == null || !opened.index().hasUncommittedChanges());
@@ -207,7 +208,9 @@ final class CopyIndexer {
         SegmentOffer<IndexedRange> offer = sharing.ranges.peekOffer();
         boolean gapBeforeOffer = offer != null && offer.description().firstSeqNo() > indexedSeqNo + 1;
         long limitSeqNo = offer != null && gapBeforeOffer ? offer.description().firstSeqNo() - 1 : Long.MAX_VALUE;
-        boolean flushing = commitWaiters.hasWaiterUpTo(stableSeqNo) && !commitWaiters.hasWaiterUpTo(indexedSeqNo);
+        boolean flushing = commitWaiters.hasWaiterUpTo(stableSeqNo)
+                && !commitWaiters.hasWaiterUpTo(indexedSeqNo)
+                && !sharing.isWaitingForFlushOffer(indexedSeqNo);
         if (offer != null && !gapBeforeOffer && offer.description().lastSeqNo() <= stableSeqNo) {
             submitIndexing(current, pool.getTransferExecutor(), () -> importRange(index, offer));
         } else if (index.getCorruption() != null || (backlog >= 0 && viewWaiters.hasWaiterUpTo(stableSeqNo))) {

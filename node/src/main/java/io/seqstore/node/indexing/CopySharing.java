@@ -11,6 +11,7 @@ import io.seqstore.search.index.MergedSegment;
 import io.seqstore.search.index.segment.SegmentInfo;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -18,6 +19,8 @@ import java.util.function.Predicate;
  * repeating the work. The role only saves CPU: any copy of one history builds an equivalent index. Thread-safe.
  */
 final class CopySharing {
+    private static final long FLUSH_OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     final OfferQueue<IndexedRange> ranges;
     final OfferQueue<MergedSegment> merges;
 
@@ -29,6 +32,7 @@ final class CopySharing {
 
     private List<String> replicaNodes = List.of();
     private volatile long historyId;
+    private long flushNanos = System.nanoTime() - 2 * FLUSH_OFFER_TIMEOUT_NANOS;
     private boolean inSync;
     private boolean importing;
 
@@ -130,6 +134,17 @@ final class CopySharing {
     /** Returns whether operations from before this copy was last admitted follow {@code indexedSeqNo}. */
     synchronized boolean isRecovering(long indexedSeqNo) {
         return indexedSeqNo < caughtUpSeqNo;
+    }
+
+    /** A flush goes to every copy, so the primary is about to offer its last range. */
+    synchronized void expectFlushOffer() {
+        if (System.nanoTime() - flushNanos > 2 * FLUSH_OFFER_TIMEOUT_NANOS) {
+            flushNanos = System.nanoTime();
+        }
+    }
+
+    synchronized boolean isWaitingForFlushOffer(long indexedSeqNo) {
+        return isImporting(indexedSeqNo + 1) && System.nanoTime() - flushNanos < FLUSH_OFFER_TIMEOUT_NANOS;
     }
 
     synchronized boolean isWaitingForMerge() {

@@ -37,6 +37,10 @@ public class StoreException extends RuntimeException {
         return new StoreException(429, "circuit_breaking_exception", reason);
     }
 
+    public static StoreException ofDocumentMissing(String id) {
+        return new StoreException(404, "document_missing_exception", "[" + id + "]: document missing");
+    }
+
     public static StoreException ofIndexNotFound(String indexName) {
         return new StoreException(404, "index_not_found_exception", "no such index [" + indexName + "]");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -137,6 +138,27 @@ class NodeTest {
         assertThat(IntStream.rangeClosed(9, 200))
                 .allMatch(itemIndex -> results.getFailure(itemIndex).getStatus() == 429);
         assertSourceOnEveryCopy(index, "key", createSource(8, 1 << 20));
+    }
+
+    @Test
+    void updatesKeepTheRoutingAndReportMissingDocuments() {
+        IndexMetadata index = cluster.createIndex("routed", 1);
+        BulkWrite bulk = new BulkWrite();
+        addItem(bulk, index, WriteItem.of(WriteAction.INDEX, "key", "tenant"), "{}");
+        addItem(bulk, index, WriteItem.of(WriteAction.UPDATE, "key", null), "{\"doc\":{\"a\":1}}");
+        addItem(
+                bulk,
+                index,
+                new WriteItem(WriteAction.UPDATE, "absent", null, 0, 1, VersionType.INTERNAL, 0),
+                "{\"doc\":{}}");
+
+        assertThat(executeBulk(node, bulk).getFailure(2).getStatus()).isEqualTo(404);
+        assertThat(node.getGetService()
+                        .getDocument(index, "key", null, null)
+                        .join()
+                        .orElseThrow())
+                .extracting(Document::version, Document::routing)
+                .containsExactly(2L, "tenant");
     }
 
     @Test

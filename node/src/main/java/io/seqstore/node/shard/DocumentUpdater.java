@@ -47,7 +47,7 @@ public final class DocumentUpdater implements UpdateFunction {
         if (currentSource == null) {
             JsonNode upsert = body.path("doc_as_upsert").asBoolean(false) ? partialDocument : body.get("upsert");
             if (upsert == null) {
-                throw new StoreException(404, "document_missing_exception", "[" + id + "]: document missing");
+                throw StoreException.ofDocumentMissing(id);
             }
             return upsert;
         }

@@ -169,11 +169,28 @@ final class VersionResolver {
             return;
         }
         if (mergedSource != null) {
-            stageOperation(itemIndex, request.getItem(itemIndex), current, mergedSource);
+            stageOperation(itemIndex, inheritRouting(request.getItem(itemIndex), id, current), current, mergedSource);
         } else {
             DocumentVersion unchanged = requireNonNull(current, "an update of a missing document cannot be a no-op");
             results.setResult(itemIndex, WriteOutcome.NOOP, unchanged.seqNo(), unchanged.term(), unchanged.version());
         }
+    }
+
+    /** An update without a routing keeps that of the document. */
+    private WriteItem inheritRouting(WriteItem item, String id, @Nullable DocumentVersion current) {
+        if (item.routing() != null || current == null || current.deleted()) {
+            return item;
+        }
+        StagedOperation staged = stagedById.get(id);
+        String routing;
+        if (staged != null) {
+            routing = staged.operation().routing();
+        } else {
+            StoredOperation stored = log.getOperation(current.seqNo());
+            routing = stored.batch().getRouting(stored.operationIndex());
+        }
+        return new WriteItem(
+                item.action(), id, routing, item.ifSeqNo(), item.ifPrimaryTerm(), item.versionType(), item.version());
     }
 
     private byte[] readSource(DocumentVersion live, @Nullable StagedOperation staged) {

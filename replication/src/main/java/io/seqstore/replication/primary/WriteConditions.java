@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class WriteConditions {
     private WriteConditions() {}
 
-    /** Returns the 409 for {@code item}, or null. {@code current} is the newest version, a tombstone included. */
+    /** Returns the failed condition of {@code item}, or null. {@code current} is the newest version, a tombstone included. */
     static @Nullable StoreException findConflict(String id, WriteItem item, @Nullable DocumentVersion current) {
+        if (item.action() == WriteAction.UPDATE
+                && item.ifSeqNo() != Operation.NO_SEQ_NO
+                && (current == null || current.deleted())) {
+            return StoreException.ofDocumentMissing(id);
+        }
         String detail = describeConflict(item, current);
         return detail == null
                 ? null

@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
                 peers, shards.getLocalCopies(), indexingService, settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(adminService);
         searchService = new SearchService(
-                settings, transport, controller::getMetadata, shards.getLocalCopies(), indexingService);
+                settings, peers, shards.getLocalCopies(), indexingService);
         resources.push(searchService);
         searchService.registerMetrics(metricsRegistry);
         controller.addListener(searchService::observeMetadata);

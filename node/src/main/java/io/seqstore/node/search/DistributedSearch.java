@@ -3,6 +3,7 @@ package io.seqstore.node.search;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
@@ -41,7 +42,7 @@ public final class DistributedSearch implements AutoCloseable {
     /** The views that a node holds for this search. */
     private record RemoteContext(String nodeName, long contextId) {}
 
-    private final SearchTransport transport;
+    private final Peers peers;
     private final SearchRequest request;
     private final Preference preference;
     private final List<ShardTarget> targets = new ArrayList<>();
@@ -52,10 +53,10 @@ public final class DistributedSearch implements AutoCloseable {
     private @Nullable Hit lastHit;
     private long scrollTotalHits = -1;
 
-    DistributedSearch(SearchTransport transport, SearchRequest request) {
-        this.transport = transport;
+    DistributedSearch(Peers peers, SearchRequest request) {
+        this.peers = peers;
         this.request = request;
-        this.preference = Preference.parse(request.preference(), transport.localNodeName());
+        this.preference = Preference.parse(request.preference(), peers.getLocalNodeName());
         this.scrollKeepAlive = request.scrollKeepAlive();
         for (IndexMetadata index : request.indices()) {
             Set<Integer> routedShards = request.routing().stream()
@@ -135,7 +136,7 @@ public final class DistributedSearch implements AutoCloseable {
 
     /** A deleted index is skipped, as lifecycle deletion requires, unless no other index is left. */
     private void requireRemainingIndex() {
-        ClusterMetadata metadata = transport.getMetadata();
+        ClusterMetadata metadata = peers.getMetadata();
         List<IndexMetadata> indices = request.indices();
         if (!indices.isEmpty() && indices.stream().allMatch(index -> metadata.findIndex(index.indexId()) == null)) {
             throw StoreException.ofIndexNotFound(indices.getFirst().name());
@@ -158,7 +159,10 @@ public final class DistributedSearch implements AutoCloseable {
     /** Cancels outstanding work and releases the views on all nodes. */
     @Override
     public void close() {
-        openContexts.keySet().forEach(context -> transport.releaseContext(context.nodeName, context.contextId));
+        // If a message is lost, its context expires.
+        for (RemoteContext context : openContexts.keySet()) {
+            SearchMessage.RELEASE_CONTEXT.sendMessage(peers, context.nodeName, new WireWriter(Long.BYTES).writeLong(context.contextId));
+        }
         openContexts.clear();
     }
 
@@ -181,7 +185,7 @@ public final class DistributedSearch implements AutoCloseable {
             Duration timeout = Collections.min(
                     List.of(remainingTime, Objects.requireNonNullElse(source.timeout(), remainingTime)));
             super(
-                    transport,
+                    peers,
                     task,
                     SearchMessage.QUERY,
                     preference,
@@ -193,7 +197,7 @@ public final class DistributedSearch implements AutoCloseable {
                     ? request.body()
                     : request.body().deepCopy().put("track_total_hits", false);
             boolean usesOneNode =
-                    targets.size() == 1 || transport.getMetadata().getNodes().size() == 1;
+                    targets.size() == 1 || peers.getMetadata().getNodes().size() == 1;
             this.query = new QueryRequest(
                     Json.MAPPER.writeValueAsBytes(body),
                     nowMillis,
@@ -231,7 +235,7 @@ public final class DistributedSearch implements AutoCloseable {
             List<Hit> pageHits = hits.subList(Math.min(from, hits.size()), hits.size());
             Map<RemoteContext, Long> skippedCounts =
                     hits.stream().limit(from).collect(Collectors.groupingBy(this::getContext, Collectors.counting()));
-            PendingResponses<RemoteContext> pending = new PendingResponses<>(transport, task);
+            PendingResponses<RemoteContext> pending = new PendingResponses<>(peers, task);
             pageHits.stream()
                     .collect(Collectors.groupingBy(this::getContext, Collectors.counting()))
                     .forEach((context, hitCount) -> {

@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.node.shard.Peers;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -26,12 +27,12 @@ final class DynamicFields implements ShardRunner.ShardOperation {
     private final Map<Long, Set<FieldMapping>> fieldsByIndexId = new HashMap<>();
 
     /** Asks one copy of every shard. Blocks. */
-    static DynamicFields collectFields(SearchTransport transport, Collection<IndexMetadata> indices, SearchTask task)
+    static DynamicFields collectFields(Peers peers, Collection<IndexMetadata> indices, SearchTask task)
             throws InterruptedException {
         DynamicFields result = new DynamicFields();
         ShardFanOut fanOut =
                 new ShardFanOut(
-                        transport,
+                        peers,
                         task,
                         SearchMessage.LIST_FIELDS,
                         Preference.DEFAULT,

@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.node.shard.Peers;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -33,13 +34,13 @@ final class PendingResponses<T> {
         }
     }
 
-    private final SearchTransport transport;
+    private final Peers peers;
     private final SearchTask task;
     private final Set<Exchange<T>> outstanding = Collections.newSetFromMap(new IdentityHashMap<>());
     private final BlockingQueue<Exchange<T>> completed = new LinkedBlockingQueue<>();
 
-    PendingResponses(SearchTransport transport, SearchTask task) {
-        this.transport = transport;
+    PendingResponses(Peers peers, SearchTask task) {
+        this.peers = peers;
         this.task = task;
     }
 
@@ -47,7 +48,7 @@ final class PendingResponses<T> {
         Exchange<T> exchange = new Exchange<>(
                 nodeName,
                 request,
-                transport.sendRequest(nodeName, message, payload, timeout).thenApply(reader -> {
+                message.sendRequest(peers, nodeName, payload, timeout).thenApply(reader -> {
                     task.reserveBytes(reader.getRemainingBytes());
                     return reader;
                 }));
@@ -69,8 +70,8 @@ final class PendingResponses<T> {
             return exchange;
         }
         for (Exchange<T> waiting : outstanding) {
-            if (!transport.isReachable(waiting.nodeName)) {
-                waiting.response.completeExceptionally(SearchTransport.createUnreachableError(waiting.nodeName));
+            if (!peers.isReachable(waiting.nodeName)) {
+                waiting.response.completeExceptionally(StoreException.ofUnavailableShard("node [" + waiting.nodeName + "] is not reachable"));
             }
         }
         return null;

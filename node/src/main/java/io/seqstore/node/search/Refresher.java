@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.node.shard.Peers;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -32,28 +33,28 @@ final class Refresher {
     /** Includes slack for clocks that run at different rates. */
     private static final Duration EXPIRY_DELAY = ViewRenewer.MAX_BARRIER_AGE.plusMillis(20);
 
-    private final SearchTransport transport;
+    private final Peers peers;
     private final ViewRenewer renewer;
     /** For each local shard, the time at which each node's copy was last seen leaving the in-sync set. */
     private final Map<ShardId, Map<String, Long>> removalTimes = new HashMap<>();
 
     private ClusterMetadata observedMetadata;
 
-    Refresher(SearchTransport transport, ViewRenewer renewer) {
-        this.transport = transport;
+    Refresher(Peers peers, ViewRenewer renewer) {
+        this.peers = peers;
         this.renewer = renewer;
-        this.observedMetadata = transport.getMetadata();
-        transport.registerHandler(SearchMessage.INVALIDATE_VIEWS, this::handleInvalidation);
-        transport.registerHandler(SearchMessage.RENEW_VIEWS, this::handleRenewal);
+        this.observedMetadata = peers.getMetadata();
+        SearchMessage.INVALIDATE_VIEWS.registerHandler(peers, this::handleInvalidation);
+        SearchMessage.RENEW_VIEWS.registerHandler(peers, this::handleRenewal);
     }
 
     synchronized void observeMetadata(ClusterMetadata metadata, MetadataDelta delta) {
         for (ShardMetadata shard : delta.changedShards()) {
             ShardMetadata previous = observedMetadata.findShard(shard.shardId());
-            if (previous == null || previous.findAssignedCopy(transport.localNodeName()) == null) {
+            if (previous == null || previous.findAssignedCopy(peers.getLocalNodeName()) == null) {
                 continue;
             }
-            if (shard.findInSyncCopy(transport.localNodeName()) == null || shard.historyId() != previous.historyId()) {
+            if (shard.findInSyncCopy(peers.getLocalNodeName()) == null || shard.historyId() != previous.historyId()) {
                 renewer.invalidateBarrier(shard.shardId());
             }
             for (InSyncCopy copy : previous.inSyncCopies()) {
@@ -79,12 +80,12 @@ final class Refresher {
     private synchronized Set<String> listBarrierHolders(ShardId shardId) {
         Set<String> nodeNames =
                 new HashSet<>(removalTimes.getOrDefault(shardId, Map.of()).keySet());
-        for (ClusterMetadata metadata : List.of(observedMetadata, transport.getMetadata())) {
+        for (ClusterMetadata metadata : List.of(observedMetadata, peers.getMetadata())) {
             ShardMetadata shard = metadata.findShard(shardId);
             if (shard != null) {
                 shard.assignedCopies().stream()
                         .map(AssignedCopy::nodeName)
-                        .filter(name -> shard.findInSyncCopy(name) != null || transport.isReachable(name))
+                        .filter(name -> shard.findInSyncCopy(name) != null || peers.isReachable(name))
                         .forEach(nodeNames::add);
             }
         }
@@ -100,10 +101,7 @@ final class Refresher {
         CompletableFuture<Boolean> allConfirmed = CompletableFuture.completedFuture(true);
         for (Map.Entry<String, List<ShardId>> entry : groupByNode(holders).entrySet()) {
             // Each node names the holders that it knows, in case this node's metadata is older.
-            CompletableFuture<Boolean> confirmed = transport
-                    .sendRequest(
-                            entry.getKey(),
-                            SearchMessage.INVALIDATE_VIEWS,
+            CompletableFuture<Boolean> confirmed = SearchMessage.INVALIDATE_VIEWS.sendRequest(peers, entry.getKey(),
                             encodeShardIds(entry.getValue()),
                             EXPIRY_DELAY)
                     .thenApply(reader -> entry.getValue().stream()
@@ -121,13 +119,13 @@ final class Refresher {
 
     /** Makes every in-sync copy index what has been acknowledged, and returns how many did. Blocks. */
     SearchService.RefreshCounts renewViews(Collection<ShardId> shardIds, SearchTask task) throws InterruptedException {
-        ClusterMetadata metadata = transport.getMetadata();
+        ClusterMetadata metadata = peers.getMetadata();
         Map<ShardId, List<String>> startedCopies = new HashMap<>();
         for (ShardId shardId : shardIds) {
             ShardMetadata shard = metadata.findShard(shardId);
             startedCopies.put(shardId, shard == null ? List.of() : Preference.DEFAULT.listCandidates(metadata, shard));
         }
-        PendingResponses<List<ShardId>> pending = new PendingResponses<>(transport, task);
+        PendingResponses<List<ShardId>> pending = new PendingResponses<>(peers, task);
         groupByNode(startedCopies)
                 .forEach((nodeName, nodeShardIds) -> pending.sendRequest(
                         nodeName,

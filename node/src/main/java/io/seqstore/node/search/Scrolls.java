@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.node.shard.Peers;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
@@ -50,23 +51,22 @@ public final class Scrolls {
         }
     }
 
-    private final SearchTransport transport;
+    private final Peers peers;
     private final Supplier<SearchTask> taskFactory;
     private final int maxScrollCount;
     private final Map<String, Scroll> scrolls = new ConcurrentHashMap<>();
 
-    Scrolls(SearchTransport transport, Supplier<SearchTask> taskFactory, int maxScrollCount) {
-        this.transport = transport;
+    Scrolls(Peers peers, Supplier<SearchTask> taskFactory, int maxScrollCount) {
+        this.peers = peers;
         this.taskFactory = taskFactory;
         this.maxScrollCount = maxScrollCount;
-        transport.registerHandler(
-                SearchMessage.CONTINUE_SCROLL, message -> Thread.startVirtualThread(() -> handleContinuation(message)));
-        transport.registerHandler(SearchMessage.LIST_SCROLL_INDICES, message -> {
+        SearchMessage.CONTINUE_SCROLL.registerHandler(peers, message -> Thread.startVirtualThread(() -> handleContinuation(message)));
+        SearchMessage.LIST_SCROLL_INDICES.registerHandler(peers, message -> {
             Scroll scroll = scrolls.get(message.getPayload().readString());
             List<String> indexNames = scroll == null ? List.of() : scroll.search.getIndexNames();
             message.respond(new WireWriter().writeCollection(indexNames, (name, writer) -> writer.writeString(name)));
         });
-        transport.registerHandler(SearchMessage.CLEAR_SCROLL, message -> {
+        SearchMessage.CLEAR_SCROLL.registerHandler(peers, message -> {
             String scrollId = message.getPayload().readString();
             Collection<String> scrollIds = scrollId.equals(ALL_SCROLLS) ? scrolls.keySet() : List.of(scrollId);
             message.respond(new WireWriter().writeVarInt((int)
@@ -89,7 +89,7 @@ public final class Scrolls {
         }
         SearchTask reservation = taskFactory.get();
         reservation.reserveBytes(heapBytes);
-        String scrollId = UUID.randomUUID() + "_" + transport.localNodeName();
+        String scrollId = UUID.randomUUID() + "_" + peers.getLocalNodeName();
         scrolls.put(scrollId, new Scroll(search, reservation, keepAlive));
         return scrollId;
     }
@@ -97,13 +97,10 @@ public final class Scrolls {
     /** Returns the indices that a scroll reads, or none if it is not open. Blocks. */
     public List<String> listIndexNames(String scrollId) {
         String nodeName = parseCoordinatorName(scrollId);
-        if (!transport.isReachable(nodeName)) {
+        if (!peers.isReachable(nodeName)) {
             throw SearchContexts.createMissingError(scrollId);
         }
-        return transport
-                .sendRequest(
-                        nodeName,
-                        SearchMessage.LIST_SCROLL_INDICES,
+        return SearchMessage.LIST_SCROLL_INDICES.sendRequest(peers, nodeName,
                         new WireWriter().writeString(scrollId),
                         CONTROL_TIMEOUT)
                 .join()
@@ -121,10 +118,7 @@ public final class Scrolls {
                 .writeString(scrollId)
                 .writeSignedVarLong(keepAlive == null ? -1 : keepAlive.toMillis())
                 .writeBoolean(totalAsNumber);
-        return transport
-                .sendRequest(
-                        nodeName,
-                        SearchMessage.CONTINUE_SCROLL,
+        return SearchMessage.CONTINUE_SCROLL.sendRequest(peers, nodeName,
                         payload,
                         taskFactory.get().getRemainingTime())
                 .thenApply(WireReader::readByteArray);
@@ -133,12 +127,11 @@ public final class Scrolls {
     /** Closes one scroll, or those of all nodes for {@code _all}, and returns how many were open. Blocks. */
     public int clearScroll(String scrollId) {
         Stream<String> nodeNames = scrollId.equals(ALL_SCROLLS)
-                ? transport.getMetadata().getNodes().stream().map(NodeMetadata::name)
+                ? peers.getMetadata().getNodes().stream().map(NodeMetadata::name)
                 : Stream.of(parseCoordinatorName(scrollId));
         List<CompletableFuture<WireReader>> responses = nodeNames
-                .filter(transport::isReachable)
-                .map(name -> transport.sendRequest(
-                        name, SearchMessage.CLEAR_SCROLL, new WireWriter().writeString(scrollId), CONTROL_TIMEOUT))
+                .filter(peers::isReachable)
+                .map(name -> SearchMessage.CLEAR_SCROLL.sendRequest(peers, name, new WireWriter().writeString(scrollId), CONTROL_TIMEOUT))
                 .toList();
         return responses.stream()
                 .mapToInt(response -> response.join().readVarInt())

@@ -1,5 +1,13 @@
 package io.seqstore.node.search;
 
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageHandler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
 /** The transport messages of search. New constants must be appended. */
 enum SearchMessage {
     QUERY,
@@ -14,7 +22,19 @@ enum SearchMessage {
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 
-    int getMessageType() {
+    void registerHandler(Peers peers, MessageHandler handler) {
+        peers.getTransport().registerHandler(getMessageType(), handler);
+    }
+
+    void sendMessage(Peers peers, String nodeName, WireWriter payload) {
+        peers.sendMessage(nodeName, Lane.SEARCH, getMessageType(), payload);
+    }
+
+    CompletableFuture<WireReader> sendRequest(Peers peers, String nodeName, WireWriter payload, Duration timeout) {
+        return peers.sendRequest(nodeName, Lane.SEARCH, getMessageType(), payload, timeout);
+    }
+
+    private int getMessageType() {
         return FIRST_MESSAGE_TYPE + ordinal();
     }
 }

@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.node.shard.Peers;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
@@ -42,7 +43,7 @@ public final class SearchService implements AutoCloseable {
     /** The in-sync copies that did and did not index the acknowledged writes. */
     public record RefreshCounts(int successfulCopies, int failedCopies) {}
 
-    private final SearchTransport transport;
+    private final Peers peers;
     private final Duration maxDuration;
     private final ExecutorService searchThreads;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -53,13 +54,12 @@ public final class SearchService implements AutoCloseable {
 
     public SearchService(
             Settings settings,
-            Transport nodeTransport,
-            Supplier<ClusterMetadata> metadata,
+            Peers peers,
             LocalCopies copies,
             IndexingService indexing) {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
-        transport = new SearchTransport(nodeTransport, metadata, settings.get(NodeSettings.NODE_NAME));
+        this.peers = peers;
         maxDuration = settings.get(SearchSettings.MAX_DURATION);
         int threadCount = Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS));
         searchThreads = new ThreadPoolExecutor(
@@ -70,32 +70,30 @@ public final class SearchService implements AutoCloseable {
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name("search-", 0).daemon().factory(),
                 (_, _) -> {
-                    throw StoreException.ofUnavailableShard("node [" + transport.localNodeName() + "] is stopping");
+                    throw StoreException.ofUnavailableShard("node [" + peers.getLocalNodeName() + "] is stopping");
                 });
         contexts = new SearchContexts(
                 MAX_CONCURRENT_SEARCH_COUNT + maxScrollCount,
                 new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
-        scrolls = new Scrolls(transport, this::createTask, maxScrollCount);
-        LocalViews views = new LocalViews(metadata, copies, indexing);
+        scrolls = new Scrolls(peers, this::createTask, maxScrollCount);
+        LocalViews views = new LocalViews(peers::getMetadata, copies, indexing);
         ViewRenewer renewer = new ViewRenewer(
                 views,
                 System::nanoTime,
                 (action, delayNanos) -> timer.schedule(action, delayNanos, TimeUnit.NANOSECONDS));
-        refresher = new Refresher(transport, renewer);
+        refresher = new Refresher(peers, renewer);
         copies.addListener(new LocalCopyListener() {
             @Override
             public void onCopyOpened(LocalCopy copy) {
                 renewer.invalidateBarrier(copy.shardId());
             }
         });
-        ShardRunner runner = new ShardRunner(transport.localNodeName(), views, renewer, contexts, searchThreads);
+        ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, contexts, searchThreads);
         QueryHandler queryHandler = new QueryHandler(runner);
-        transport.registerHandler(SearchMessage.QUERY, queryHandler::handleQuery);
-        transport.registerHandler(SearchMessage.FETCH, queryHandler::handleFetch);
-        transport.registerHandler(
-                SearchMessage.LIST_FIELDS, message -> runner.handleRequest(message, (_, _) -> new DynamicFields()));
-        transport.registerHandler(
-                SearchMessage.RELEASE_CONTEXT,
+        SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
+        SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
+        SearchMessage.LIST_FIELDS.registerHandler(peers, message -> runner.handleRequest(message, (_, _) -> new DynamicFields()));
+        SearchMessage.RELEASE_CONTEXT.registerHandler(peers,
                 message -> contexts.removeContext(message.getPayload().readLong()));
         timer.scheduleWithFixedDelay(this::removeExpiredState, 1, 1, TimeUnit.SECONDS);
     }
@@ -150,7 +148,7 @@ public final class SearchService implements AutoCloseable {
         if (request.scrollKeepAlive() != null) {
             Scrolls.validateKeepAlive(request.scrollKeepAlive());
         }
-        return new DistributedSearch(transport, request);
+        return new DistributedSearch(peers, request);
     }
 
     public Scrolls getScrolls() {
@@ -177,7 +175,7 @@ public final class SearchService implements AutoCloseable {
                         .toList())
                 .join();
         try (SearchTask task = createTask()) {
-            DynamicFields dynamicFields = DynamicFields.collectFields(transport, indices, task);
+            DynamicFields dynamicFields = DynamicFields.collectFields(peers, indices, task);
             Map<String, Mapping> mappingsByJson = new HashMap<>();
             Map<String, FieldCatalog> catalogs = new TreeMap<>();
             for (IndexMetadata index : indices) {

@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.node.shard.Peers;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -42,7 +43,7 @@ abstract class ShardFanOut {
 
     private record Destination(String nodeName, Duration viewTimeout) {}
 
-    private final SearchTransport transport;
+    private final Peers peers;
     private final SearchMessage message;
     private final Preference preference;
     private final boolean allowsFailures;
@@ -55,18 +56,18 @@ abstract class ShardFanOut {
 
     /** @param allowsFailures if false, the first final failure other than a timeout is thrown */
     ShardFanOut(
-            SearchTransport transport,
+            Peers peers,
             SearchTask task,
             SearchMessage message,
             Preference preference,
             boolean allowsFailures,
             Duration timeout) {
-        this.transport = transport;
+        this.peers = peers;
         this.message = message;
         this.preference = preference;
         this.allowsFailures = allowsFailures;
         this.timeout = timeout;
-        this.pending = new PendingResponses<>(transport, task);
+        this.pending = new PendingResponses<>(peers, task);
     }
 
     abstract void writeRequest(String nodeName, long contextId, WireWriter writer);
@@ -102,7 +103,7 @@ abstract class ShardFanOut {
 
     /** @param hasPaused whether time has passed, so that a copy that failed may be tried again */
     private void assignTargets(boolean hasPaused) {
-        ClusterMetadata metadata = transport.getMetadata();
+        ClusterMetadata metadata = peers.getMetadata();
         Map<Destination, List<ShardTarget>> assignments = new HashMap<>();
         unassignedTargets.removeIf(target -> {
             ShardMetadata shard = metadata.findShard(target.shardId());
@@ -223,7 +224,7 @@ abstract class ShardFanOut {
         throw new StoreException(
                 error.getStatus(),
                 error.getType(),
-                "shard [" + transport.getMetadata().getIndex(shardId.indexId()).name() + "][" + shardId.shardNumber()
+                "shard [" + peers.getMetadata().getIndex(shardId.indexId()).name() + "][" + shardId.shardNumber()
                         + "] cannot be searched: " + error.getReason(),
                 error);
     }

@@ -36,6 +36,11 @@ public final class Peers {
         return transport;
     }
 
+    public boolean isReachable(String nodeName) {
+        NodeMetadata node = getMetadata().findNode(nodeName);
+        return node != null && node.isReachable();
+    }
+
     /** Registers a handler that answers each request with the outcome of a future. */
     public void registerHandler(int messageType, Function<WireReader, CompletableFuture<WireWriter>> handler) {
         transport.registerHandler(

@@ -100,8 +100,7 @@ public final class Node implements AutoCloseable {
         adminService = new AdminService(
                 peers, shards.getLocalCopies(), indexingService, settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(adminService);
-        searchService = new SearchService(
-                settings, peers, shards.getLocalCopies(), indexingService);
+        searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService);
         resources.push(searchService);
         searchService.registerMetrics(metricsRegistry);
         controller.addListener(searchService::observeMetadata);

@@ -3,7 +3,6 @@ package io.seqstore.node.search;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
@@ -15,6 +14,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.query.SearchTask;
@@ -161,7 +161,8 @@ public final class DistributedSearch implements AutoCloseable {
     public void close() {
         // If a message is lost, its context expires.
         for (RemoteContext context : openContexts.keySet()) {
-            SearchMessage.RELEASE_CONTEXT.sendMessage(peers, context.nodeName, new WireWriter(Long.BYTES).writeLong(context.contextId));
+            SearchMessage.RELEASE_CONTEXT.sendMessage(
+                    peers, context.nodeName, new WireWriter(Long.BYTES).writeLong(context.contextId));
         }
         openContexts.clear();
     }

@@ -1,10 +1,10 @@
 package io.seqstore.node.search;
 
-import io.seqstore.node.shard.Peers;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.query.SearchTask;
@@ -32,12 +32,7 @@ final class DynamicFields implements ShardRunner.ShardOperation {
         DynamicFields result = new DynamicFields();
         ShardFanOut fanOut =
                 new ShardFanOut(
-                        peers,
-                        task,
-                        SearchMessage.LIST_FIELDS,
-                        Preference.DEFAULT,
-                        false,
-                        task.getRemainingTime()) {
+                        peers, task, SearchMessage.LIST_FIELDS, Preference.DEFAULT, false, task.getRemainingTime()) {
                     @Override
                     void writeRequest(String nodeName, long contextId, WireWriter writer) {}
 

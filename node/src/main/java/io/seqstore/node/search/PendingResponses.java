@@ -1,9 +1,9 @@
 package io.seqstore.node.search;
 
-import io.seqstore.node.shard.Peers;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
 import java.util.Collections;
@@ -71,7 +71,8 @@ final class PendingResponses<T> {
         }
         for (Exchange<T> waiting : outstanding) {
             if (!peers.isReachable(waiting.nodeName)) {
-                waiting.response.completeExceptionally(StoreException.ofUnavailableShard("node [" + waiting.nodeName + "] is not reachable"));
+                waiting.response.completeExceptionally(
+                        StoreException.ofUnavailableShard("node [" + waiting.nodeName + "] is not reachable"));
             }
         }
         return null;

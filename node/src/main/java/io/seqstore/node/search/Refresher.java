@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import io.seqstore.node.shard.Peers;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -10,6 +9,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.transport.InboundMessage;
 import java.time.Duration;
@@ -101,9 +101,8 @@ final class Refresher {
         CompletableFuture<Boolean> allConfirmed = CompletableFuture.completedFuture(true);
         for (Map.Entry<String, List<ShardId>> entry : groupByNode(holders).entrySet()) {
             // Each node names the holders that it knows, in case this node's metadata is older.
-            CompletableFuture<Boolean> confirmed = SearchMessage.INVALIDATE_VIEWS.sendRequest(peers, entry.getKey(),
-                            encodeShardIds(entry.getValue()),
-                            EXPIRY_DELAY)
+            CompletableFuture<Boolean> confirmed = SearchMessage.INVALIDATE_VIEWS
+                    .sendRequest(peers, entry.getKey(), encodeShardIds(entry.getValue()), EXPIRY_DELAY)
                     .thenApply(reader -> entry.getValue().stream()
                             .allMatch(shardId -> holders.getOrDefault(shardId, Set.of())
                                     .containsAll(reader.readList(WireReader::readString))));

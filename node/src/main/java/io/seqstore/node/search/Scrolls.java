@@ -1,10 +1,10 @@
 package io.seqstore.node.search;
 
-import io.seqstore.node.shard.Peers;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.transport.InboundMessage;
@@ -60,7 +60,8 @@ public final class Scrolls {
         this.peers = peers;
         this.taskFactory = taskFactory;
         this.maxScrollCount = maxScrollCount;
-        SearchMessage.CONTINUE_SCROLL.registerHandler(peers, message -> Thread.startVirtualThread(() -> handleContinuation(message)));
+        SearchMessage.CONTINUE_SCROLL.registerHandler(
+                peers, message -> Thread.startVirtualThread(() -> handleContinuation(message)));
         SearchMessage.LIST_SCROLL_INDICES.registerHandler(peers, message -> {
             Scroll scroll = scrolls.get(message.getPayload().readString());
             List<String> indexNames = scroll == null ? List.of() : scroll.search.getIndexNames();
@@ -100,9 +101,8 @@ public final class Scrolls {
         if (!peers.isReachable(nodeName)) {
             throw SearchContexts.createMissingError(scrollId);
         }
-        return SearchMessage.LIST_SCROLL_INDICES.sendRequest(peers, nodeName,
-                        new WireWriter().writeString(scrollId),
-                        CONTROL_TIMEOUT)
+        return SearchMessage.LIST_SCROLL_INDICES
+                .sendRequest(peers, nodeName, new WireWriter().writeString(scrollId), CONTROL_TIMEOUT)
                 .join()
                 .readList(WireReader::readString);
     }
@@ -118,9 +118,8 @@ public final class Scrolls {
                 .writeString(scrollId)
                 .writeSignedVarLong(keepAlive == null ? -1 : keepAlive.toMillis())
                 .writeBoolean(totalAsNumber);
-        return SearchMessage.CONTINUE_SCROLL.sendRequest(peers, nodeName,
-                        payload,
-                        taskFactory.get().getRemainingTime())
+        return SearchMessage.CONTINUE_SCROLL
+                .sendRequest(peers, nodeName, payload, taskFactory.get().getRemainingTime())
                 .thenApply(WireReader::readByteArray);
     }
 
@@ -131,7 +130,8 @@ public final class Scrolls {
                 : Stream.of(parseCoordinatorName(scrollId));
         List<CompletableFuture<WireReader>> responses = nodeNames
                 .filter(peers::isReachable)
-                .map(name -> SearchMessage.CLEAR_SCROLL.sendRequest(peers, name, new WireWriter().writeString(scrollId), CONTROL_TIMEOUT))
+                .map(name -> SearchMessage.CLEAR_SCROLL.sendRequest(
+                        peers, name, new WireWriter().writeString(scrollId), CONTROL_TIMEOUT))
                 .toList();
         return responses.stream()
                 .mapToInt(response -> response.join().readVarInt())

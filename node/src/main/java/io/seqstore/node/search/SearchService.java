@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import io.seqstore.node.shard.Peers;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
@@ -14,10 +13,10 @@ import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.SearchTask;
-import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,7 +30,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /** Search on one node: it coordinates requests, and serves other coordinators from its own copies. Thread-safe. */
 public final class SearchService implements AutoCloseable {
@@ -52,11 +50,7 @@ public final class SearchService implements AutoCloseable {
     private final Refresher refresher;
     private final Scrolls scrolls;
 
-    public SearchService(
-            Settings settings,
-            Peers peers,
-            LocalCopies copies,
-            IndexingService indexing) {
+    public SearchService(Settings settings, Peers peers, LocalCopies copies, IndexingService indexing) {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
         this.peers = peers;
@@ -92,9 +86,10 @@ public final class SearchService implements AutoCloseable {
         QueryHandler queryHandler = new QueryHandler(runner);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
         SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
-        SearchMessage.LIST_FIELDS.registerHandler(peers, message -> runner.handleRequest(message, (_, _) -> new DynamicFields()));
-        SearchMessage.RELEASE_CONTEXT.registerHandler(peers,
-                message -> contexts.removeContext(message.getPayload().readLong()));
+        SearchMessage.LIST_FIELDS.registerHandler(
+                peers, message -> runner.handleRequest(message, (_, _) -> new DynamicFields()));
+        SearchMessage.RELEASE_CONTEXT.registerHandler(
+                peers, message -> contexts.removeContext(message.getPayload().readLong()));
         timer.scheduleWithFixedDelay(this::removeExpiredState, 1, 1, TimeUnit.SECONDS);
     }
 

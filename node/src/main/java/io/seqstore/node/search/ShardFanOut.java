@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import io.seqstore.node.shard.Peers;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -8,6 +7,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -113,7 +113,9 @@ final class CopyIndexer {
                 opened == null ? 0 : opened.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
     }
 
-    /** Runs the timed decisions, and returns the nanoseconds that the overdue operations will take. */
+    boolean isInSync() { return sharing.isInSync(); }
+
+/** Runs the timed decisions, and returns the nanoseconds that the overdue operations will take. */
     synchronized double handleTick() {
         long stableSeqNo = history.getStableCheckpoint();
         sharing.updateRole(stableSeqNo);

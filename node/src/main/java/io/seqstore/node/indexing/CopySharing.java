@@ -136,6 +136,8 @@ final class CopySharing {
         return indexedSeqNo < caughtUpSeqNo;
     }
 
+    synchronized boolean isInSync() { return inSync; }
+
     /** A flush goes to every copy, so the primary is about to offer its last range. */
     synchronized void expectFlushOffer() {
         if (System.nanoTime() - flushNanos > 2 * FLUSH_OFFER_TIMEOUT_NANOS) {

@@ -16,7 +16,9 @@ final class IndexingPool implements AutoCloseable {
     /** How much earlier than a background task a refresh runs. A finite advantage means that neither kind starves. */
     private static final long REFRESH_ADVANTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    enum Priority {
+    private static final long MAX_RECOVERY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+enum Priority {
         /** A search waits for the task. */
         REFRESH,
         BACKGROUND,
@@ -36,7 +38,7 @@ final class IndexingPool implements AutoCloseable {
     private final Executor refreshExecutor = action -> submitTask(0, action);
     private final Executor backgroundExecutor = action -> submitTask(REFRESH_ADVANTAGE_NANOS, action);
     private final Executor mergeExecutor;
-    private final Executor recoveryExecutor;
+    private final LimitedExecutor recoveryExecutor;
     private final List<Object> directoryLocks =
             Stream.generate(Object::new).limit(64).toList();
     private final ThreadPoolExecutor executor;
@@ -44,7 +46,9 @@ final class IndexingPool implements AutoCloseable {
     private final ExecutorService transferExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("indexing-transfer").factory());
 
-    IndexingPool(int threadCount) {
+    private long lastInSyncNanos = System.nanoTime();
+
+IndexingPool(int threadCount) {
         Comparator<Runnable> order =
                 (left, right) -> Long.signum(((Task) left).deadlineNanos - ((Task) right).deadlineNanos);
         mergeExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
@@ -71,7 +75,14 @@ final class IndexingPool implements AutoCloseable {
         };
     }
 
-    private void submitTask(long delayNanos, Runnable action) {
+    /** Redundancy comes before search readiness, so recovery indexing yields its CPU to catch-up. Called on each tick. */
+void setCatchingUp(boolean catchingUp) {
+long nowNanos = System.nanoTime();
+lastInSyncNanos = catchingUp ? lastInSyncNanos : nowNanos;
+recoveryExecutor.setPaused(catchingUp && nowNanos - lastInSyncNanos < MAX_RECOVERY_PAUSE_NANOS);
+}
+
+private void submitTask(long delayNanos, Runnable action) {
         executor.execute(new Task(System.nanoTime() + delayNanos, action));
     }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 final class LimitedExecutor implements Executor {
     private final Executor delegate;
     private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
-    private int freeSlotCount;
+    private int freeSlotCount; private boolean paused;
 
     LimitedExecutor(Executor delegate, int maxConcurrency) {
         this.delegate = delegate;
@@ -18,16 +18,18 @@ final class LimitedExecutor implements Executor {
     @Override
     public synchronized void execute(Runnable task) {
         waitingTasks.add(task);
-        submitNextTask();
+        submitWaitingTasks();
     }
 
-    private synchronized void releaseSlot() {
+    synchronized void setPaused(boolean newPaused) { paused = newPaused; submitWaitingTasks(); }
+
+private synchronized void releaseSlot() {
         freeSlotCount++;
-        submitNextTask();
+        submitWaitingTasks();
     }
 
-    private void submitNextTask() {
-        if (freeSlotCount > 0 && !waitingTasks.isEmpty()) {
+    private void submitWaitingTasks() {
+        while (!paused && freeSlotCount > 0 && !waitingTasks.isEmpty()) {
             freeSlotCount--;
             Runnable task = waitingTasks.remove();
             delegate.execute(() -> {

@@ -182,6 +182,16 @@ public final class Transport implements AutoCloseable {
         return response;
     }
 
+    /** Pings on each open connection to {@code destination}, so that a dead one closes before a request needs it. */
+    public void probeConnections(Endpoint destination) {
+        for (Lane lane : Lane.values()) {
+            OutboundConnection connection = connections.get(new Route(destination, lane));
+            if (connection != null) {
+                connection.enqueueFrame(Frame.PING);
+            }
+        }
+    }
+
     /** Returns the bytes that wait to be written to {@code destination} on {@code lane}. */
     public long getQueuedBytes(Endpoint destination, Lane lane) {
         OutboundConnection connection = connections.get(new Route(destination, lane));

@@ -203,6 +203,8 @@ public final class MetadataSubscription {
 
     private void publishMetadata(ClusterMetadata updated, MetadataDelta delta) {
         metadata = updated;
+        // A power loss closes no socket, and an idle connection sends nothing.
+        delta.changedNodes().forEach(node -> transport.probeConnections(node.transportEndpoint()));
         if (!delta.changedNodes().isEmpty() || !delta.deletedNodes().isEmpty()) {
             pollControllers();
         }

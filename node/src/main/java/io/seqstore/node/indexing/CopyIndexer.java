@@ -113,9 +113,11 @@ final class CopyIndexer {
                 opened == null ? 0 : opened.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
     }
 
-    boolean isInSync() { return sharing.isInSync(); }
+    boolean isInSync() {
+        return sharing.isInSync();
+    }
 
-/** Runs the timed decisions, and returns the nanoseconds that the overdue operations will take. */
+    /** Runs the timed decisions, and returns the nanoseconds that the overdue operations will take. */
     synchronized double handleTick() {
         long stableSeqNo = history.getStableCheckpoint();
         sharing.updateRole(stableSeqNo);

@@ -136,7 +136,9 @@ final class CopySharing {
         return indexedSeqNo < caughtUpSeqNo;
     }
 
-    synchronized boolean isInSync() { return inSync; }
+    synchronized boolean isInSync() {
+        return inSync;
+    }
 
     /** A flush goes to every copy, so the primary is about to offer its last range. */
     synchronized void expectFlushOffer() {

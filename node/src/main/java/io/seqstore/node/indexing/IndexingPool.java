@@ -18,7 +18,7 @@ final class IndexingPool implements AutoCloseable {
 
     private static final long MAX_RECOVERY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-enum Priority {
+    enum Priority {
         /** A search waits for the task. */
         REFRESH,
         BACKGROUND,
@@ -48,7 +48,7 @@ enum Priority {
 
     private long lastInSyncNanos = System.nanoTime();
 
-IndexingPool(int threadCount) {
+    IndexingPool(int threadCount) {
         Comparator<Runnable> order =
                 (left, right) -> Long.signum(((Task) left).deadlineNanos - ((Task) right).deadlineNanos);
         mergeExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
@@ -76,13 +76,13 @@ IndexingPool(int threadCount) {
     }
 
     /** Redundancy comes before search readiness, so recovery indexing yields its CPU to catch-up. Called on each tick. */
-void setCatchingUp(boolean catchingUp) {
-long nowNanos = System.nanoTime();
-lastInSyncNanos = catchingUp ? lastInSyncNanos : nowNanos;
-recoveryExecutor.setPaused(catchingUp && nowNanos - lastInSyncNanos < MAX_RECOVERY_PAUSE_NANOS);
-}
+    void setCatchingUp(boolean catchingUp) {
+        long nowNanos = System.nanoTime();
+        lastInSyncNanos = catchingUp ? lastInSyncNanos : nowNanos;
+        recoveryExecutor.setPaused(catchingUp && nowNanos - lastInSyncNanos < MAX_RECOVERY_PAUSE_NANOS);
+    }
 
-private void submitTask(long delayNanos, Runnable action) {
+    private void submitTask(long delayNanos, Runnable action) {
         executor.execute(new Task(System.nanoTime() + delayNanos, action));
     }
 

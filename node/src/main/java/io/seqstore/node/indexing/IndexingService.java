@@ -133,7 +133,8 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         double ratio = drainNanos / (double) Math.max(1, settings.backlogLimit().toNanos());
         double maxRatio = backlogRatio + MAX_RATIO_INCREASE;
         backlogRatio = Math.min(ratio, maxRatio);
-        exchange.expireOffers(); pool.setCatchingUp(!indexers.values().stream().allMatch(CopyIndexer::isInSync));
+        exchange.expireOffers();
+        pool.setCatchingUp(!indexers.values().stream().allMatch(CopyIndexer::isInSync));
     }
 
     private <T> CompletableFuture<T> callIndexer(ShardId shardId, Function<CopyIndexer, CompletableFuture<T>> call) {

@@ -8,7 +8,8 @@ import java.util.concurrent.Executor;
 final class LimitedExecutor implements Executor {
     private final Executor delegate;
     private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
-    private int freeSlotCount; private boolean paused;
+    private int freeSlotCount;
+    private boolean paused;
 
     LimitedExecutor(Executor delegate, int maxConcurrency) {
         this.delegate = delegate;
@@ -21,9 +22,12 @@ final class LimitedExecutor implements Executor {
         submitWaitingTasks();
     }
 
-    synchronized void setPaused(boolean newPaused) { paused = newPaused; submitWaitingTasks(); }
+    synchronized void setPaused(boolean newPaused) {
+        paused = newPaused;
+        submitWaitingTasks();
+    }
 
-private synchronized void releaseSlot() {
+    private synchronized void releaseSlot() {
         freeSlotCount++;
         submitWaitingTasks();
     }

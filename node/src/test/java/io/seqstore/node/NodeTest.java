@@ -122,11 +122,11 @@ class NodeTest {
     }
 
     @Test
-    void refusesUpdatesThatWouldRewriteTooManyBytes() {
+    void splitsUpdatesOfLargeDocumentsIntoBoundedBatches() {
         IndexMetadata index = cluster.createIndex("updated", 1);
         BulkWrite bulk = new BulkWrite();
         addItem(bulk, index, WriteItem.of(WriteAction.INDEX, "key", null), createSource(0, 1 << 20));
-        IntStream.rangeClosed(1, 200)
+        IntStream.rangeClosed(1, 40)
                 .forEach(value -> addItem(
                         bulk,
                         index,
@@ -135,9 +135,14 @@ class NodeTest {
 
         BulkResults results = executeBulk(node, bulk);
 
-        assertThat(IntStream.rangeClosed(9, 200))
-                .allMatch(itemIndex -> results.getFailure(itemIndex).getStatus() == 429);
-        assertSourceOnEveryCopy(index, "key", createSource(8, 1 << 20));
+        assertThat(IntStream.rangeClosed(0, 40)).allMatch(itemIndex -> results.getVersion(itemIndex) == itemIndex + 1);
+        assertSourceOnEveryCopy(index, "key", createSource(40, 1 << 20));
+        assertThat(node.getLocalCopies()
+                        .getCopy(index.getShardIds().getFirst())
+                        .history()
+                        .readOverlappingBatches(0, 40, Integer.MAX_VALUE))
+                .isNotEmpty()
+                .allMatch(batch -> batch.getOperationCount() <= 8);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -57,10 +58,32 @@ final class ShardWriter {
         WriteRequest.Builder builder = new WriteRequest.Builder();
         group.copyTo(builder);
         WriteRequest request = builder.build(generateRequestId(shardId, group.getIndex()));
-        loop.execute(() -> runner.startRequest(shardId, load, request, computeDeadline(timeoutMillis), response -> {
-            group.setResponse(response);
-            onComplete.run();
-        }));
+        loop.execute(() ->
+                sendRequest(shardId, group.getIndex(), load, request, computeDeadline(timeoutMillis), response -> {
+                    group.setResponse(response);
+                    onComplete.run();
+                }));
+    }
+
+    private void sendRequest(
+            ShardId shardId,
+            IndexMetadata index,
+            ShardLoad load,
+            WriteRequest request,
+            long deadlineMillis,
+            Consumer<ShardResponse> onResponse) {
+        runner.startRequest(shardId, load, request, deadlineMillis, response -> {
+            DeferredItems deferred = DeferredItems.findIn(response);
+            if (deferred == null) {
+                onResponse.accept(response);
+                return;
+            }
+            WriteRequest remainder = deferred.buildRequest(request, generateRequestId(shardId, index));
+            sendRequest(shardId, index, load, remainder, deadlineMillis, resent -> {
+                deferred.setResults(resent.results());
+                onResponse.accept(response);
+            });
+        });
     }
 
     private static long computeDeadline(long timeoutMillis) {
@@ -106,10 +129,11 @@ final class ShardWriter {
             waitingItemCount = 0;
             inFlightCount++;
             groups.forEach(waiting -> waiting.group.copyTo(mergeBuilder));
-            WriteRequest request = mergeBuilder.build(
-                    generateRequestId(key.shardId, groups.getFirst().group.getIndex()));
-            runner.startRequest(
+            IndexMetadata index = groups.getFirst().group.getIndex();
+            WriteRequest request = mergeBuilder.build(generateRequestId(key.shardId, index));
+            sendRequest(
                     key.shardId,
+                    index,
                     load,
                     request,
                     computeDeadline(key.timeoutMillis),

@@ -1,0 +1,58 @@
+package io.seqstore.node.write;
+
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.batch.WriteResults;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The items that a primary left unexecuted, with status 429, because the updates before them used up its byte limit. */
+final class DeferredItems {
+    private final WriteResults results;
+    private final int[] itemIndices;
+
+    private DeferredItems(WriteResults results, int[] itemIndices) {
+        this.results = results;
+        this.itemIndices = itemIndices;
+    }
+
+    static @Nullable DeferredItems findIn(ShardResponse response) {
+        WriteResults results = response.results();
+        if (response.isRequestFailure() || !results.hasFailures()) {
+            return null;
+        }
+        int[] itemIndices = IntStream.range(0, results.getItemCount())
+                .filter(index -> results.getOutcome(index) == WriteOutcome.FAILED
+                        && results.getFailure(index).getStatus() == 429)
+                .toArray();
+        return itemIndices.length == 0 ? null : new DeferredItems(results, itemIndices);
+    }
+
+    WriteRequest buildRequest(WriteRequest original, RequestId requestId) {
+        WriteRequest.Builder builder = new WriteRequest.Builder();
+        SourceReader source = new SourceReader();
+        for (int itemIndex : itemIndices) {
+            source.seek(original.getSources(), itemIndex);
+            builder.addItem(original.getItem(itemIndex), source.getBuffer(), source.getOffset(), source.getLength());
+        }
+        return builder.build(requestId);
+    }
+
+    /** Replaces the refusals in the original results with the results of {@link #buildRequest}. */
+    void setResults(WriteResults resent) {
+        for (int index = 0; index < itemIndices.length; index++) {
+            if (resent.getOutcome(index) == WriteOutcome.FAILED) {
+                results.setFailure(itemIndices[index], resent.getFailure(index));
+            } else {
+                results.setResult(
+                        itemIndices[index],
+                        resent.getOutcome(index),
+                        resent.getSeqNo(index),
+                        resent.getTerm(index),
+                        resent.getVersion(index));
+            }
+        }
+    }
+}

@@ -162,7 +162,7 @@ public final class Templates {
         return patterns;
     }
 
-    private static List<String> readStrings(JsonNode template, String key) {
+    public static List<String> readStrings(JsonNode template, String key) {
         return new JsonFields("template", template).getStrings(key);
     }
 

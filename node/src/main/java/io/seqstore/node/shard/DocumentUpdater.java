@@ -3,10 +3,7 @@ package io.seqstore.node.shard;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.port.UpdateFunction;
@@ -16,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies update bodies: a partial {@code doc}, {@code upsert}, {@code doc_as_upsert} and {@code detect_noop}. */
 public final class DocumentUpdater implements UpdateFunction {
-    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-
     /** Twice the default of {@code http.max_document_size}. Repeated updates would otherwise grow a document without bound. */
     private static final long MAX_DOCUMENT_BYTES =
             Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
@@ -87,32 +82,7 @@ public final class DocumentUpdater implements UpdateFunction {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new IOException("expected a JSON object");
             }
-            return (ObjectNode) parseValue(parser);
+            return (ObjectNode) Json.readExactTree(parser);
         }
-    }
-
-    /** Unlike Jackson's tree parser, keeps each number's text, which determines how the field is indexed. */
-    private static JsonNode parseValue(JsonParser parser) throws IOException {
-        return switch (parser.currentToken()) {
-            case START_OBJECT -> {
-                ObjectNode object = NODES.objectNode();
-                for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-                    parser.nextToken();
-                    object.set(name, parseValue(parser));
-                }
-                yield object;
-            }
-            case START_ARRAY -> {
-                ArrayNode array = NODES.arrayNode();
-                while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    array.add(parseValue(parser));
-                }
-                yield array;
-            }
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> NODES.rawValueNode(new RawValue(parser.getText()));
-            case VALUE_STRING -> NODES.textNode(parser.getText());
-            case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
-            default -> NODES.nullNode();
-        };
     }
 }

@@ -5,13 +5,19 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.RestoreBlock;
+import io.seqstore.node.catalog.Templates;
+import io.seqstore.node.search.SearchRequest;
+import io.seqstore.node.search.SearchResult;
 import io.seqstore.rest.cat.CatTable.Bytes;
 import io.seqstore.rest.cluster.HealthEndpoint;
 import io.seqstore.rest.cluster.NodeStatistics;
@@ -21,6 +27,7 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.indices.IndexParameters;
+import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,6 +39,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -57,12 +65,36 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
             .addOptionalColumn("shards", row -> row.readNumber("/indices/shard_stats/total_count"))
             .addOptionalColumn("heap.current,hc", row -> row.readBytes("/jvm/mem/heap_used_in_bytes"))
             .addOptionalColumn("heap.max,hm", row -> row.readBytes("/jvm/mem/heap_max_in_bytes"))
+            .addOptionalColumn("disk.used,du", NodeRow::readUsedDiskBytes)
+            .addOptionalColumn("disk.used_percent,dup", NodeRow::readUsedDiskPercent)
             .addOptionalColumn("disk.avail,d", row -> row.readBytes("/fs/total/available_in_bytes"))
             .addOptionalColumn("disk.total,dt", row -> row.readBytes("/fs/total/total_in_bytes"))
             .addOptionalColumn(
                     "uptime,u",
                     row -> row.readNumber("/jvm/uptime_in_millis")
                             .map(millis -> Duration.ofMillis(millis.longValue())));
+
+    private static final CatTable<NodeRow> ALLOCATION = new CatTable<NodeRow>()
+            .addColumn("shards,s", row -> row.readNumber("/indices/shard_stats/total_count"))
+            .addColumn("disk.indices,di", row -> row.readBytes("/indices/store/size_in_bytes"))
+            .addColumn("disk.used,du", NodeRow::readUsedDiskBytes)
+            .addColumn("disk.avail,da", row -> row.readBytes("/fs/total/available_in_bytes"))
+            .addColumn("disk.total,dt", row -> row.readBytes("/fs/total/total_in_bytes"))
+            .addColumn("disk.percent,dp", row -> row.readUsedDiskPercent().map(Double::longValue))
+            .addColumn("host,h", row -> row.member.transportEndpoint().host())
+            .addColumn("ip", row -> row.member.transportEndpoint().host())
+            .addColumn("node,n", row -> row.member.name());
+
+    private static final CatTable<Map.Entry<String, JsonNode>> TEMPLATES = new CatTable<Map.Entry<String, JsonNode>>()
+            .addColumn("name,n", Map.Entry::getKey)
+            .addColumn("index_patterns,t", row -> Templates.readStrings(row.getValue(), "index_patterns"))
+            .addColumn(
+                    "order,o,p",
+                    row -> row.getValue()
+                            .path("priority")
+                            .asLong(row.getValue().path("order").asLong()))
+            .addColumn("version,v", row -> row.getValue().path("version").numberValue())
+            .addColumn("composed_of,c", row -> Templates.readStrings(row.getValue(), "composed_of"));
 
     private static final CatTable<NodeMetadata> LEADER = new CatTable<NodeMetadata>()
             .addColumn("id", NodeMetadata::name)
@@ -82,6 +114,18 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
             return statistics.map(values -> values.at(pointer).numberValue());
         }
 
+        Optional<Bytes> readUsedDiskBytes() {
+            return statistics.map(
+                    values -> new Bytes(values.at("/fs/total/total_in_bytes").asLong()
+                            - values.at("/fs/total/available_in_bytes").asLong()));
+        }
+
+        Optional<Double> readUsedDiskPercent() {
+            return readUsedDiskBytes()
+                    .flatMap(used -> readNumber("/fs/total/total_in_bytes")
+                            .map(total -> 100.0 * used.byteCount() / total.doubleValue()));
+        }
+
         Optional<Bytes> readBytes(String pointer) {
             return readNumber(pointer).map(byteCount -> new Bytes(byteCount.longValue()));
         }
@@ -91,12 +135,29 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/_cat")
                 .handleBlocking(request -> RestResponse.ofText(
                         200,
-                        Stream.of("aliases", "health", "indices", "master", "nodes", "recovery", "shards")
+                        Stream.of(
+                                        "aliases",
+                                        "allocation",
+                                        "count",
+                                        "health",
+                                        "indices",
+                                        "master",
+                                        "nodes",
+                                        "recovery",
+                                        "shards",
+                                        "templates")
                                 .collect(Collectors.joining("\n/_cat/", "/_cat/", "\n"))));
         addTableRoute(router, Privilege.AUTHENTICATED, "/_cat/health").handleBlocking(this::renderHealth);
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/nodes")
                 .acceptParameters("full_id")
-                .handleBlocking(this::renderNodes);
+                .handleBlocking(request -> NODES.renderRows(request, fetchNodeRows(member -> true)));
+        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/allocation")
+                .handleBlocking(request -> ALLOCATION.renderRows(
+                        request, fetchNodeRows(member -> member.descriptor().hasDataRole())));
+        addTableRoute(router, Privilege.READ, "/_cat/count", "/_cat/count/{index}")
+                .handleBlocking(this::renderCount);
+        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/templates", "/_cat/templates/{name}")
+                .handleBlocking(this::renderTemplates);
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/master").handleBlocking(this::renderLeader);
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/aliases", "/_cat/aliases/{name}")
                 .handleBlocking(this::renderAliases);
@@ -128,12 +189,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     private RestResponse renderHealth(RestRequest request) {
         ClusterMetadata metadata =
                 catalog.getMetadataAccess().fetchReadMetadata().join();
-        Instant now = Instant.ofEpochMilli(FaultPoints.getWallClockMillis());
-        return new CatTable<JsonNode>()
-                .addColumn("epoch,t", row -> now.getEpochSecond())
-                .addColumn(
-                        "timestamp,ts",
-                        row -> DateTimeFormatter.ofPattern("HH:mm:ss").format(now.atOffset(ZoneOffset.UTC)))
+        return CatEndpoints.<JsonNode>createTimestampedTable()
                 .addColumn("cluster,cl", row -> row.get("cluster_name").asText())
                 .addColumn("status,st", row -> row.get("status").asText())
                 .addColumn("node.total,nt", row -> row.get("number_of_nodes"))
@@ -152,20 +208,51 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                 .renderRows(request, List.of(health.renderHealth(metadata, metadata.getIndices())));
     }
 
-    private RestResponse renderNodes(RestRequest request) throws IOException {
+    private static <R> CatTable<R> createTimestampedTable() {
+        Instant now = Instant.ofEpochMilli(FaultPoints.getWallClockMillis());
+        return new CatTable<R>()
+                .addColumn("epoch,t", row -> now.getEpochSecond())
+                .addColumn(
+                        "timestamp,ts",
+                        row -> DateTimeFormatter.ofPattern("HH:mm:ss").format(now.atOffset(ZoneOffset.UTC)));
+    }
+
+    private RestResponse renderCount(RestRequest request) throws IOException, InterruptedException {
+        List<IndexMetadata> indices =
+                IndexParameters.resolveIndices(catalog, request).indices();
+        indices.forEach(RestoreBlock::requireRestored);
+        ObjectNode body = Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", true);
+        try (SearchTask task = node.getSearchService().createTask()) {
+            SearchResult result = node.getSearchService()
+                    .executeSearch(new SearchRequest(indices, body, null, List.of(), false, null), task);
+            return CatEndpoints.<SearchResult>createTimestampedTable()
+                    .addColumn("count,dc", SearchResult::getTotalHits)
+                    .renderRows(request, List.of(result));
+        }
+    }
+
+    private RestResponse renderTemplates(RestRequest request) {
+        List<String> patterns = List.of(request.getParameter("name", "*").split(","));
+        ClusterMetadata metadata =
+                catalog.getMetadataAccess().fetchReadMetadata().join();
+        return TEMPLATES.renderRows(
+                request,
+                Stream.of(Templates.LEGACY, Templates.COMPOSABLE)
+                        .flatMap(type -> type.getValues(metadata).entrySet().stream())
+                        .filter(entry -> Wildcards.matchesAny(patterns, entry.getKey()))
+                        .toList());
+    }
+
+    private List<NodeRow> fetchNodeRows(Predicate<NodeMetadata> isSelected) throws IOException {
         List<NodeMetadata> members = catalog.getMetadataAccess().fetchReadMetadata().join().getNodes().stream()
-                .filter(NodeMetadata::isReachable)
+                .filter(isSelected.and(NodeMetadata::isReachable))
                 .toList();
         Map<String, ObjectNode> statistics = nodeStatistics.fetchStatistics(members);
         String leaderName = node.getController().getLeaderName();
-        return NODES.renderRows(
-                request,
-                members.stream()
-                        .map(member -> new NodeRow(
-                                member,
-                                member.name().equals(leaderName),
-                                Optional.ofNullable(statistics.get(member.name()))))
-                        .toList());
+        return members.stream()
+                .map(member -> new NodeRow(
+                        member, member.name().equals(leaderName), Optional.ofNullable(statistics.get(member.name()))))
+                .toList();
     }
 
     private RestResponse renderLeader(RestRequest request) {

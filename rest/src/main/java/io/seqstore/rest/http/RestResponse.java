@@ -3,11 +3,9 @@ package io.seqstore.rest.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
@@ -30,9 +28,6 @@ public record RestResponse(
 
     private static final int MAX_UNCHARGED_BYTES = 16 * 1024;
     private static final Logger LOGGER = LoggerFactory.getLogger(RestResponse.class);
-    private static final ObjectReader EXACT_READER = Json.MAPPER
-            .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
     /** Writes one JSON value. */
     @FunctionalInterface
@@ -98,6 +93,13 @@ public record RestResponse(
         return new RestResponse(status, contentType, body, length, updated, isFiltered);
     }
 
+    private JsonNode parseBody() throws IOException {
+        try (JsonParser parser = Json.MAPPER.createParser(body, 0, length)) {
+            parser.nextToken();
+            return Json.readExactTree(parser);
+        }
+    }
+
     RestResponse applyFormat(FilterPath filter, boolean isPretty, RequestBody requestBody) {
         try {
             if (length > MAX_UNCHARGED_BYTES) {
@@ -111,7 +113,7 @@ public record RestResponse(
             throw insufficientMemory;
         }
         RestResponse formatted = generateJson(status, generator -> {
-            JsonNode kept = filter.filterValue(EXACT_READER.readTree(body, 0, length));
+            JsonNode kept = filter.filterValue(parseBody());
             if (isPretty) {
                 generator.useDefaultPrettyPrinter();
             }

@@ -186,7 +186,10 @@ public final class IndexEndpoints {
 
     /** Renders sorted {@code values}, following the parameters {@code name} and {@code flat_settings}. */
     public static ObjectNode renderSettings(RestRequest request, Map<String, String> values) {
-        List<String> patterns = request.getListParameter("name");
+        return renderSettings(request, values, request.getListParameter("name"));
+    }
+
+    static ObjectNode renderSettings(RestRequest request, Map<String, String> values, List<String> patterns) {
         boolean isFlat = request.getBooleanParameter("flat_settings", false);
         ObjectNode root = Json.MAPPER.createObjectNode();
         values.forEach((key, value) -> {

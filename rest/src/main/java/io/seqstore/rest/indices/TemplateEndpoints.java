@@ -9,6 +9,7 @@ import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.Templates;
@@ -16,6 +17,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.search.query.JsonFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +78,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     private void addRoutes(Router router, String path, Resource resource) {
         // Shippers check that their template and policy exist each time they connect, with their write credential.
         router.addRoute(Privilege.AUTHENTICATED, "GET", path, path + "/{name}")
-                .acceptParameters("local", "master_timeout", "timeout")
+                .acceptParameters("local", "master_timeout", "timeout", "flat_settings")
                 .handleBlocking(request -> getValues(request, resource));
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,POST", path + "/{name}")
                 .acceptParameters("create", "cause", "master_timeout", "timeout")
@@ -87,8 +89,22 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     }
 
     private RestResponse getValues(RestRequest request, Resource resource) {
-        return RestResponse.ofJson(resource.renderer.apply(
-                selectValues(metadataAccess.fetchReadMetadata().join(), request, resource)));
+        Map<String, JsonNode> values =
+                selectValues(metadataAccess.fetchReadMetadata().join(), request, resource);
+        values.replaceAll((name, value) -> normalizeSettings(request, value));
+        return RestResponse.ofJson(resource.renderer.apply(values));
+    }
+
+    /** Returns a copy whose settings have the same form as those of an index. */
+    private static JsonNode normalizeSettings(RestRequest request, JsonNode value) {
+        ObjectNode copy = value.deepCopy();
+        ObjectNode definition = copy.get("template") instanceof ObjectNode template ? template : copy;
+        if (definition.has("settings")) {
+            Map<String, String> settings = IndexDefinition.readFrom(new JsonFields("template", definition))
+                    .settings();
+            definition.set("settings", IndexEndpoints.renderSettings(request, settings, List.of()));
+        }
+        return copy;
     }
 
     private RestResponse putValue(RestRequest request, Resource resource) {

@@ -107,6 +107,12 @@ class CatalogApiIT extends SharedCluster {
         second.checkResponse(
                 "GET /_cluster/health/state?wait_for_nodes=%3E=3", 200, "{'status':'green','active_shards':3}");
         second.checkResponse("GET /_cluster/health?wait_for_nodes=4&timeout=10ms", 408, "{'timed_out':true}");
+        second.sendRequest("POST /state/_refresh");
+        second.checkText("GET /_cat/count/state?h=count", "1\n");
+        assertThat(second.sendRequest("GET /_cat/allocation?format=json&bytes=b"))
+                .hasSize(3)
+                .allSatisfy(row -> assertThat(row.get("disk.indices").asLong())
+                        .isBetween(1L, row.get("disk.used").asLong()));
         second.checkText("GET /_cat/nodes?h=name", "node-1\nnode-2\nnode-3\n");
         assertThat(second.sendRequest("GET /_nodes/stats/process").findValues("total_in_millis"))
                 .hasSize(3)
@@ -127,6 +133,13 @@ class CatalogApiIT extends SharedCluster {
         first.checkResponse("GET /all-templated,t1", 200, """
                 {'templated-1':{'mappings':{'properties':{'a':{'type':'ip'}}},'settings':{'index':{'number_of_shards':'2','refresh_interval':'2s'}}},
                  't1':{'settings':{'index':{'number_of_shards':'3'}}}}""");
+        second.checkResponse(
+                "GET /_template/legacy", 200, "{'legacy':{'settings':{'index':{'number_of_shards':'3'}}}}");
+        second.checkResponse(
+                "GET /_index_template/composed?flat_settings",
+                200,
+                "{'index_templates':[{'index_template':{'template':{'settings':{'index.refresh_interval':'2s'}}}}]}");
+        second.checkText("GET /_cat/templates/comp*?h=n,t,o,c", "composed [templated-*] 0 [base]\n");
         first.sendRequest("DELETE /_index_template/composed");
         second.checkStatus("HEAD /_index_template/composed", 404);
     }

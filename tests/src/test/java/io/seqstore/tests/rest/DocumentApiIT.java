@@ -62,6 +62,13 @@ class DocumentApiIT extends SharedCluster {
     }
 
     @Test
+    void keepsNumberTextInFilteredResponses() {
+        String source = "{'n':[7,-0,-0.0,1e2,0.0000001,1e-99999999999]}";
+        first.sendRequest("PUT /numbers/_doc/1 " + source);
+        second.checkText("GET /numbers/_doc/1?filter_path=_source.n", "{'_source':" + source + "}");
+    }
+
+    @Test
     void appliesConditionsVersionsAndUpdates() {
         first.checkResponse("PUT /conditions/_create/1 {'a':1}", 201, "{'_seq_no':0}");
         first.checkError("PUT /conditions/_doc/1?op_type=create {}", 409, "version_conflict_engine_exception");

@@ -11,8 +11,13 @@ import io.seqstore.search.mapping.Mapping;
 import io.seqstore.storage.History;
 import io.seqstore.storage.StoredOperation;
 import java.io.Closeable;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Presents a copy's stable history and the current metadata of its index to the search module. */
 record HistorySource(History history, Supplier<IndexMetadata> metadata) implements OperationSource {
@@ -32,13 +37,40 @@ record HistorySource(History history, Supplier<IndexMetadata> metadata) implemen
     }
 
     @Override
-    public long findSeqNo(String id, long maxSeqNo) {
-        long seqNo = history.findLatestSeqNo(id);
-        while (seqNo > maxSeqNo) {
-            StoredOperation newer = history.readOperation(seqNo);
-            seqNo = newer == null ? -1 : newer.operation().previousSeqNo();
+    public long[] findSeqNos(Collection<String> ids, long maxSeqNo) {
+        LongStream.Builder seqNos = LongStream.builder();
+        Set<String> laterCreatedIds = new HashSet<>();
+        long lastCreationSeqNo = -1;
+        for (String id : ids) {
+            long seqNo = history.findLatestSeqNo(id);
+            while (seqNo > maxSeqNo) {
+                StoredOperation newer = history.readOperation(seqNo);
+                long previousSeqNo = newer == null ? -1 : newer.operation().previousSeqNo();
+                if (previousSeqNo < 0) {
+                    laterCreatedIds.add(id);
+                    lastCreationSeqNo = Math.max(lastCreationSeqNo, seqNo);
+                }
+                seqNo = previousSeqNo;
+            }
+            seqNos.add(seqNo);
         }
-        return seqNo;
+        // A creation does not refer to the delete that may precede it, so only a scan finds the version before that.
+        long nextSeqNo = maxSeqNo + 1;
+        while (nextSeqNo < lastCreationSeqNo) {
+            List<Batch> batches = readBatches(nextSeqNo, lastCreationSeqNo);
+            batches.forEach(batch -> collectSupersededSeqNos(batch, laterCreatedIds, seqNos));
+            nextSeqNo =
+                    batches.isEmpty() ? lastCreationSeqNo : batches.getLast().getLastSeqNo() + 1;
+        }
+        return seqNos.build().filter(seqNo -> seqNo >= 0 && seqNo <= maxSeqNo).toArray();
+    }
+
+    private static void collectSupersededSeqNos(Batch batch, Set<String> ids, LongConsumer consumer) {
+        for (int index = 0; !batch.isAppendOnly() && index < batch.getOperationCount(); index++) {
+            if (batch.getPreviousSeqNo(index) >= 0 && ids.contains(batch.getId(index))) {
+                consumer.accept(batch.getPreviousSeqNo(index));
+            }
+        }
     }
 
     @Override

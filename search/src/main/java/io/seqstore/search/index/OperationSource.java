@@ -3,6 +3,7 @@ package io.seqstore.search.index;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
+import java.util.Collection;
 import java.util.List;
 
 /** What a {@link ShardIndex} is derived from: a copy's stable history and its index's mappings. Thread-safe. */
@@ -10,8 +11,8 @@ public interface OperationSource {
     /** Returns the first batches that overlap the inclusive range, in order; none only if no batch overlaps it. */
     List<Batch> readBatches(long fromSeqNo, long toSeqNo);
 
-    /** Returns the sequence number of the version of {@code id} that is live at {@code maxSeqNo}, or -1. */
-    long findSeqNo(String id, long maxSeqNo);
+    /** Returns the sequence numbers of the versions of {@code ids} that are live at {@code maxSeqNo}, and possibly of deletes. */
+    long[] findSeqNos(Collection<String> ids, long maxSeqNo);
 
     /** Keeps the versions that are live at {@code seqNo} readable, until the result is closed. */
     Closeable retainHistory(long seqNo);

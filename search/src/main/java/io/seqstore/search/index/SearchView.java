@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, thread-safe snapshot of a shard copy: the documents that are live after the operations up to {@link
- * #getMaxSeqNo}. It is reference-counted: each acquisition or {@link #tryRetain} needs one {@link #close}.
+ * #getMaxSeqNo}. Close it exactly once.
  */
 public final class SearchView implements AutoCloseable {
     private static final SearchField SEQ_NO_FIELD = new SearchField(FieldCatalog.SEQ_NO);
@@ -24,14 +24,15 @@ public final class SearchView implements AutoCloseable {
     private final IndexSearcher searcher;
     private final FieldCatalog catalog;
     private final long maxSeqNo;
-    private final ToLongFunction<String> idResolver;
+    private final Function<Collection<String>, long[]> idResolver;
 
     /**
      * Takes over one reference to {@code reader}.
      *
-     * @param idResolver returns the seqNo of an id's newest operation up to {@code maxSeqNo}, or -1
+     * @param idResolver see {@link OperationSource#findSeqNos}
      */
-    public SearchView(IndexReader reader, FieldCatalog catalog, long maxSeqNo, ToLongFunction<String> idResolver) {
+    public SearchView(
+            IndexReader reader, FieldCatalog catalog, long maxSeqNo, Function<Collection<String>, long[]> idResolver) {
         this.catalog = catalog;
         this.maxSeqNo = maxSeqNo;
         this.idResolver = idResolver;
@@ -73,13 +74,7 @@ public final class SearchView implements AutoCloseable {
 
     /** Resolves {@code ids} through the copy's id index, which may read from disk. */
     public Query newIdsQuery(Collection<String> ids) {
-        return SEQ_NO_FIELD.newLongSetQuery(
-                ids.stream().mapToLong(idResolver).filter(seqNo -> seqNo >= 0).toArray());
-    }
-
-    /** Adds a reference, unless the last one is already released. */
-    public boolean tryRetain() {
-        return getReader().tryIncRef();
+        return SEQ_NO_FIELD.newLongSetQuery(idResolver.apply(ids));
     }
 
     @Override

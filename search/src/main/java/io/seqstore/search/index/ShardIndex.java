@@ -81,7 +81,7 @@ public final class ShardIndex implements Closeable {
         }
         long nowNanos = System.nanoTime();
         acquired.segments.forEach(segment -> segment.expireOldVerification(nowNanos));
-        return new SearchView(acquired, catalog, acquired.maxSeqNo, id -> source.findSeqNo(id, acquired.maxSeqNo));
+        return new SearchView(acquired, catalog, acquired.maxSeqNo, ids -> source.findSeqNos(ids, acquired.maxSeqNo));
     }
 
     /** Indexes the operations up to {@code toSeqNo} and makes them visible to later views. */

@@ -10,6 +10,7 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +81,14 @@ public final class MemoryOperationSource implements OperationSource {
     }
 
     @Override
-    public long findSeqNo(String id, long maxSeqNo) {
+    public long[] findSeqNos(Collection<String> ids, long maxSeqNo) {
+        return ids.stream()
+                .mapToLong(id -> findSeqNo(id, maxSeqNo))
+                .filter(seqNo -> seqNo >= 0)
+                .toArray();
+    }
+
+    private long findSeqNo(String id, long maxSeqNo) {
         long seqNo = maxSeqNo;
         while (seqNo >= 0 && !getId(seqNo).equals(id)) {
             seqNo--;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
 import java.io.File;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -96,6 +97,27 @@ class SearchIndexIT {
         for (String replica : replicas) {
             assertThat(cluster.readLog(replica)).contains("failed and will be rebuilt");
         }
+    }
+
+    @Test
+    void scrollResolvesIdsAsOfItsView() {
+        JsonClient client = cluster.getClient();
+        Stream.of("a", "b", "c")
+                .forEach(id ->
+                        client.put("/logs/_doc/" + id + "?refresh=true", "{}").requireSuccess());
+        String search = """
+    {"size":1,"sort":"_doc","query":{"bool":{"must_not":{"ids":{"values":["b"]}}}}}""";
+        String scrollId = client.post("/logs/_search?scroll=1m", search)
+                .requireSuccess()
+                .get("_scroll_id")
+                .asText();
+
+        client.delete("/logs/_doc/b").requireSuccess();
+        client.put("/logs/_doc/b?refresh=true", "{}").requireSuccess();
+
+        JsonNode page = client.post("/_search/scroll", Map.of("scroll", "1m", "scroll_id", scrollId))
+                .requireSuccess();
+        assertThat(page.findValuesAsText("_id")).containsExactly("c");
     }
 
     private List<String> listSegmentNames(String nodeName) {

@@ -11,6 +11,7 @@ import io.seqstore.search.index.OperationSource;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -57,7 +58,7 @@ final class Corpus implements OperationSource {
     }
 
     @Override
-    public long findSeqNo(String id, long maxSeqNo) {
+    public long[] findSeqNos(Collection<String> ids, long maxSeqNo) {
         throw new UnsupportedOperationException("the corpus has no id index");
     }
 

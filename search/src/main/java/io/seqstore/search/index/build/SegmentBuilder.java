@@ -7,10 +7,17 @@ import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 
 /** Collects the documents of one segment. It is confined to its thread, which may have one open builder at a time. */
 public final class SegmentBuilder implements DocumentSink, AutoCloseable {
+    /** An upper estimate of the memory for one byte of source. */
+    private static final int MAX_EXPANSION_FACTOR = 32;
+
+    /** A document cannot be split, so only one builder in the process at a time takes those that may exceed its limit. */
+    private static final ReentrantLock LARGE_DOCUMENT_LOCK = new ReentrantLock(true);
+
     final BuildBuffers buffers = BuildBuffers.getForCurrentThread();
 
     private final Map<String, FieldBuilder> fields = new LinkedHashMap<>();
@@ -33,6 +40,13 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
                 ? ((TextFieldBuilder) fields.computeIfAbsent(name, _ -> new TextFieldBuilder(this)))
                         .createConsumer(field)
                 : (BytesConsumer) fields.computeIfAbsent(name, _ -> new KeywordFieldBuilder(this));
+    }
+
+    @Override
+    public void startSource(int sourceBytes) {
+        if (sourceBytes > memoryLimitBytes / MAX_EXPANSION_FACTOR && !LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
+            LARGE_DOCUMENT_LOCK.lock();
+        }
     }
 
     @Override
@@ -60,5 +74,8 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     @Override
     public void close() {
         buffers.releaseAll(memoryLimitBytes);
+        if (LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
+            LARGE_DOCUMENT_LOCK.unlock();
+        }
     }
 }

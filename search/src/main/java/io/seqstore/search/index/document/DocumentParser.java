@@ -35,6 +35,7 @@ final class DocumentParser {
     /** The source must be a valid JSON object. */
     void parseSource(byte[] bytes, int offset, int length) {
         scanner.reset(bytes, offset, length);
+        resolver.startDocument(length);
         parseObject(resolver.root);
         for (int index = 0; index < constants.size(); index++) {
             constants.get(index).encoder.encodeValue(constants.get(index).value);

@@ -19,5 +19,8 @@ public interface DocumentSink {
 
     BytesConsumer getBytesConsumer(FieldMapping field);
 
+    /** Announces the length of the source whose values follow. */
+    default void startSource(int sourceBytes) {}
+
     void finishDocument();
 }

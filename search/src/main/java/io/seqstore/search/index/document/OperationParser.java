@@ -61,6 +61,7 @@ public final class OperationParser {
         }
         if (documentParser.isEnabled()) {
             sourceReader.seek(batch, index);
+            sink.startSource(sourceReader.getLength());
             documentParser.parseSource(sourceReader.getBuffer(), sourceReader.getOffset(), sourceReader.getLength());
         }
         String routing = batch.getRouting(index);

@@ -21,6 +21,12 @@ final class PathResolver {
 
     private static final int NODE_OVERHEAD_BYTES = 320;
 
+    // Multi-fields, copy_to, null_value and _ignored multiply a source. These limits bound the memory of one document.
+    private static final int MAX_IGNORED_REPORTS = 1000;
+    private static final int VALUE_OVERHEAD_BYTES = 8;
+    private static final long VALUE_BYTES_PER_SOURCE_BYTE = 6;
+    private static final int EXTRA_VALUE_BYTES = 1 << 20;
+
     final PathNode root;
 
     private final Mapping mapping;
@@ -29,6 +35,8 @@ final class PathResolver {
     private final ValueEncoder ignoredPaths;
     private final BytesRef lookupKey = new BytesRef();
     private int cachedBytes;
+    private int ignoredReportCount;
+    private long remainingValueBytes;
 
     PathResolver(Mapping mapping, DynamicFields dynamicFields, DocumentSink sink) {
         this.mapping = mapping;
@@ -36,6 +44,11 @@ final class PathResolver {
         this.sink = sink;
         root = new PathNode("", "", mapping.getObjectMode("") == ObjectMode.DISABLED ? Role.SKIPPED : Role.OBJECT);
         ignoredPaths = new ValueEncoder(FieldCatalog.IGNORED, true, sink);
+    }
+
+    void startDocument(int sourceBytes) {
+        ignoredReportCount = 0;
+        remainingValueBytes = VALUE_BYTES_PER_SOURCE_BYTE * sourceBytes + EXTRA_VALUE_BYTES;
     }
 
     /** Returns whether resolved nodes are retained, so that predictions may refer to them. */
@@ -87,6 +100,9 @@ final class PathResolver {
 
     /** Passes {@code value} to the fields of {@code node} and of its copy_to targets. */
     void indexScalar(PathNode node, JsonScalar value) {
+        if (remainingValueBytes < 0) {
+            return;
+        }
         indexWithoutCopies(node, value);
         for (String target : node.copyTargets) {
             indexWithoutCopies(resolveChild(root, JsonScalar.ofString(target)), value);
@@ -94,14 +110,26 @@ final class PathResolver {
     }
 
     void reportIgnored(String path) {
-        ignoredPaths.encodeValue(JsonScalar.ofString(path));
+        if (ignoredReportCount++ < MAX_IGNORED_REPORTS) {
+            ignoredPaths.encodeValue(JsonScalar.ofString(path));
+        }
+    }
+
+    /** Past the document's limit, values are dropped, and {@code _ignored} names {@code _source}. */
+    private boolean encodeWithinLimit(ValueEncoder encoder, JsonScalar value) {
+        long previousBytes = remainingValueBytes;
+        remainingValueBytes -= VALUE_OVERHEAD_BYTES + encoder.getValueLength(value);
+        if (remainingValueBytes >= 0) {
+            return encoder.encodeValue(value);
+        }
+        return previousBytes < 0 || ignoredPaths.encodeValue(JsonScalar.ofString("_source"));
     }
 
     private void indexWithoutCopies(PathNode node, JsonScalar value) {
         boolean indexed = false;
         for (int index = 0; index < node.variants.length || addDynamicVariant(node, value); index++) {
             ValueEncoder variant = node.variants[index];
-            if (variant.encodeValue(value)) {
+            if (encodeWithinLimit(variant, value)) {
                 indexMultiFields(variant, value);
                 // A dynamic number or boolean also keeps its type, so sums do not depend on a shard's first value.
                 if (value.type == ScalarType.STRING
@@ -123,7 +151,7 @@ final class PathResolver {
 
     private void indexMultiFields(ValueEncoder parent, JsonScalar value) {
         for (ValueEncoder multiField : parent.multiFields) {
-            if (!multiField.encodeValue(value)) {
+            if (!encodeWithinLimit(multiField, value)) {
                 reportIgnored(multiField.field.name());
             }
             indexMultiFields(multiField, value);

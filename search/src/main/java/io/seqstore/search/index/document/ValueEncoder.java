@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Converts JSON values to the encoding of one field, with Elasticsearch's coercions, and passes them to the sink. */
 final class ValueEncoder {
@@ -28,6 +29,7 @@ final class ValueEncoder {
     private final boolean truncating;
     private final boolean lowercased;
     private final boolean isoTimestamps;
+    private final @Nullable JsonScalar nullValue;
     private final int ignoreAbove;
     private final long minimum;
     private final long maximum;
@@ -39,6 +41,8 @@ final class ValueEncoder {
         kind = field.isSearchable() ? field.kind() : FieldKind.UNINDEXED;
         longs = kind.isNumeric() ? sink.getLongConsumer(field) : _ -> {};
         strings = kind.isNumeric() || kind == FieldKind.UNINDEXED ? (_, _, _) -> {} : sink.getBytesConsumer(field);
+        String nullText = field.getNullValue();
+        nullValue = nullText == null ? null : JsonScalar.ofString(nullText);
         coercing = field.isCoercing();
         truncating = coercing && explicit;
         lowercased = field.isLowercased();
@@ -56,11 +60,14 @@ final class ValueEncoder {
                 .toArray(ValueEncoder[]::new);
     }
 
+    int getValueLength(JsonScalar value) {
+        return nullValue != null && value.type == ScalarType.NULL ? nullValue.length : value.length;
+    }
+
     /** Returns false, and passes nothing to the sink, if the field cannot hold {@code value}. */
     boolean encodeValue(JsonScalar value) {
         if (value.type == ScalarType.NULL) {
-            String nullValue = field.getNullValue();
-            return nullValue == null || encodeValue(JsonScalar.ofString(nullValue));
+            return nullValue == null || encodeValue(nullValue);
         }
         return switch (kind) {
             case TEXT -> {

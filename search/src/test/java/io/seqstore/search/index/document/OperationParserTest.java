@@ -88,8 +88,17 @@ class OperationParserTest {
 
         List<String> values = parseQuoted("{}", source, "{'f99999':2,'f0':3}");
 
-        assertThat(values).hasSize(100_002).endsWith("_ignored=f99999", "f0#long=3");
+        assertThat(values).hasSize(2_002).endsWith("_ignored=f99999", "f0#long=3");
         assertThat(values.subList(999, 1001)).containsExactly("f999#long=1", "_ignored=f1000");
+    }
+
+    @Test
+    void boundsTheValuesThatAMappingMultiplies() {
+        String mapping = "{'properties':{'a':{'type':'keyword','null_value':'" + "x".repeat(30_000) + "'}}}";
+
+        List<String> values = parseQuoted(mapping, "{'a':[" + "null,".repeat(10_000) + "null]}", "{'a':'y'}");
+
+        assertThat(values).hasSizeBetween(40, 50).endsWith("_ignored=_source", "a#keyword=y");
     }
 
     @Test

@@ -38,8 +38,8 @@ tokenizing 5%. Nothing local promised more than a few percent, so the next step 
 
 - The term table is a lossy direct-mapped cache. The sort finds the duplicates that evictions cause, so the table never resizes
   past 512 KB and no input can make it probe.
-- Every keyword has postings. I had planned to omit them for common terms, but keyword fields are 7% of the writing profile
-  in total, and columns alone made a rare-term search 500 times slower ([050](050-index-design.md)).
+- Every keyword has postings. I had planned to omit them for common terms, but writing keyword fields is 7% of the profile
+  in total, and columns alone made a rare-term search about 1,000 times slower ([050](050-index-design.md)).
 - Small segments are files like any other, unsynced. At 250 documents per refresh, creating, writing, mapping and unmapping them is
   17% of 15 to 17 µs per document, which is 0.07% of a core per shard at that rate. That did not justify a second kind of segment.
 

@@ -28,8 +28,9 @@ have their own index, whose history is always complete, so loss and duplication 
 - **Status 500 as an unknown outcome.** The first run passed while the logs were full of `NullPointerException`. Any error
   other than 429, 503 or 504 is now a violation. Four of the five bugs in [082](082-fault-suite-findings.md) came from that rule.
 - **Every file copy as a violation of P5.** Five of six long random runs failed because the balancer had moved copies, and
-  a new copy has no position to replay from. The history now records assignments. A file copy is excused only for a node
-  that some complete assignment omitted, and never for the append-only index.
+  a new copy has no position to replay from. The history now records assignments. A first correction excused any node that
+  some assignment omitted; a second reading found that this ignored order. Now only the first recovery after such an
+  assignment is excused, never for the append-only index, and the rack restart tests assert that no assignment changes.
 
 ## Can it fail?
 

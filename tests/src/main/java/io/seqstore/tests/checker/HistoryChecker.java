@@ -26,30 +26,11 @@ public final class HistoryChecker {
         for (Event.InvalidResponse response : history.getEvents(Event.InvalidResponse.class)) {
             violations.add(Rule.INVALID_RESPONSE, response.description());
         }
-        List<Event.Assignment> assignments = history.getEvents(Event.Assignment.class).stream()
-                .filter(assignment ->
-                        assignment.nodes().size() > history.getHeader().replicaCount())
-                .toList();
-        for (Event.Recovery recovery : history.getEvents(Event.Recovery.class)) {
-            // The history of an append-only index is never gone, so even a new copy of it replays operations.
-            boolean allowed = (fileCopyAllowed || isNewCopy(recovery, assignments))
-                    && !recovery.index().equals(history.getHeader().logIndex());
-            if (!allowed && (recovery.mode().equals("files") || recovery.fileBytes() > 0)) {
-                violations.add(Rule.UNEXPECTED_FILE_COPY, recovery.toString());
-            }
-        }
+        RecoveryChecker.checkRecoveries(history, fileCopyAllowed, violations);
         FinalState finalState = new FinalState(history, violations);
         LogChecker.checkLogs(history, finalState, violations);
         RegisterChecker.checkRegisters(history, finalState, violations);
         return violations;
-    }
-
-    /** A relocated or rebuilt copy starts from nothing, so P5 does not promise it a replay. */
-    private static boolean isNewCopy(Event.Recovery recovery, List<Event.Assignment> assignments) {
-        return assignments.stream()
-                .anyMatch(assignment -> assignment.index().equals(recovery.index())
-                        && assignment.shard() == recovery.shard()
-                        && !assignment.nodes().contains(recovery.node()));
     }
 
     /** Returns how many requests of each category the history holds. */

@@ -82,11 +82,18 @@ public sealed interface Event {
     /** A copy's retained history and checkpoints after writes and faults have stopped. */
     record FinalCopy(FeedPage history, long maxSeqNo, long localCheckpoint) implements Event {}
 
-    /** The nodes that had a copy of the shard, in sync or not, at some time. */
-    record Assignment(String index, int shard, Set<String> nodes) implements Event {}
+    /** A sample of the cluster's own account of a shard. */
+    sealed interface ShardEvent extends Event {
+        String index();
 
-    record Recovery(String index, int shard, String node, String mode, long fileBytes, String reason)
-            implements Event {}
+        int shard();
+    }
+
+    /** The nodes that had a copy of the shard, in sync or not, at some time. */
+    record Assignment(String index, int shard, Set<String> nodes) implements ShardEvent {}
+
+    record Recovery(String index, int shard, String node, String mode, long fileBytes, String reason, boolean finished)
+            implements ShardEvent {}
 
     /** A response that is wrong whatever the other requests did. */
     record InvalidResponse(String description) implements Event {}

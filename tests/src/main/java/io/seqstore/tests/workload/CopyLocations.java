@@ -16,7 +16,8 @@ final class CopyLocations {
     private final Recorder recorder;
     private final Map<String, CopyOnWriteArrayList<String>> nodesByShard = new ConcurrentHashMap<>();
     private final Map<String, String> nodeNamesByUrl = new ConcurrentHashMap<>();
-    private final Set<Event> recordedEvents = ConcurrentHashMap.newKeySet();
+    private final Map<String, Event.Assignment> latestAssignments = new ConcurrentHashMap<>();
+    private final Set<Event.Recovery> recordedRecoveries = ConcurrentHashMap.newKeySet();
 
     CopyLocations(Recorder recorder) {
         this.recorder = recorder;
@@ -33,7 +34,7 @@ final class CopyLocations {
             return;
         }
         for (Event.Assignment assignment : Queries.parseAssignments(copies.body())) {
-            if (recordedEvents.add(assignment)) {
+            if (!assignment.equals(latestAssignments.put(assignment.index() + "/" + assignment.shard(), assignment))) {
                 recorder.recordEvent(assignment);
                 getNodes(assignment.index(), assignment.shard()).addAllAbsent(assignment.nodes());
             }
@@ -41,7 +42,7 @@ final class CopyLocations {
         Recorder.Exchange recoveries = recorder.sendRequest(client, "GET", Queries.formatRecoveryPath(header), null);
         if (recoveries.status() == 200) {
             Queries.parseRecoveries(recoveries.body()).stream()
-                    .filter(recordedEvents::add)
+                    .filter(recordedRecoveries::add)
                     .forEach(recorder::recordEvent);
         }
     }

@@ -95,7 +95,7 @@ final class Queries {
 
     static String formatRecoveryPath(Event.Header header) {
         return "/_cat/recovery/" + header.logIndex() + "," + header.registerIndex()
-                + "?format=json&bytes=b&h=index,shard,target_node,mode,bytes_recovered,reason";
+                + "?format=json&bytes=b&h=index,shard,target_node,mode,bytes_recovered,reason,stage";
     }
 
     static List<Event.Recovery> parseRecoveries(JsonNode rows) {
@@ -106,7 +106,8 @@ final class Queries {
                         row.required("target_node").asText(),
                         row.required("mode").asText(),
                         row.required("bytes_recovered").asLong(),
-                        row.required("reason").asText()))
+                        row.required("reason").asText(),
+                        row.required("stage").asText().equals("done")))
                 .toList();
     }
 }

@@ -134,16 +134,29 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void acceptsAFileCopyToANewCopy() {
-        events.add(new Event.Assignment(REGISTERS, 0, Set.of("node-1", "node-3", "node-4")));
-        events.add(new Event.Recovery(REGISTERS, 0, "node-2", "files", 4_096, ""));
+    void acceptsRepeatedSamplesOfAFileCopyToANewCopy() {
+        addAssignment("node-1", "node-3", "node-4");
+        addAssignment("node-1", "node-2", "node-3");
+        addFileCopy("new copy");
+        addFileCopy("new copy");
         assertViolations();
     }
 
     @Test
-    void detectsAFileCopyToAReturningCopy() {
-        events.add(new Event.Assignment(REGISTERS, 0, Set.of("node-1", "node-3")));
-        events.add(new Event.Recovery(REGISTERS, 0, "node-2", "files", 4_096, ""));
+    void detectsAFileCopyToAReturningCopyThatIsMovedAwayLater() {
+        addAssignment("node-1", "node-2", "node-3");
+        addAssignment("node-1", "node-3");
+        addFileCopy("restart");
+        addAssignment("node-1", "node-3", "node-4");
+        assertViolations(Rule.UNEXPECTED_FILE_COPY);
+    }
+
+    @Test
+    void detectsASecondFileCopyToARelocatedCopy() {
+        addAssignment("node-1", "node-3", "node-4");
+        addAssignment("node-1", "node-2", "node-3");
+        addFileCopy("new copy");
+        addFileCopy("restart");
         assertViolations(Rule.UNEXPECTED_FILE_COPY);
     }
 
@@ -326,6 +339,14 @@ class HistoryCheckerTest {
         Outcome outcome = result == null ? Outcome.NOT_FOUND : Outcome.FOUND;
         events.add(new Event.RegisterRequest(
                 createCall(startMillis, endMillis), KEY, Action.GET, Version.UNKNOWN, null, outcome, result));
+    }
+
+    private void addAssignment(String... nodes) {
+        events.add(new Event.Assignment(REGISTERS, 0, Set.of(nodes)));
+    }
+
+    private void addFileCopy(String reason) {
+        events.add(new Event.Recovery(REGISTERS, 0, "node-2", "files", 4_096, reason, true));
     }
 
     private void compactRegistersTo(Version onlyRetainedVersion) {

@@ -37,3 +37,15 @@ Process start to ready for one node on 4 cores of a heavily loaded machine, two 
 
 Neither cache was adopted. Both need a writable location and a training run for each build, and the plain start meets its
 target on an idle machine.
+
+## Garbage collector
+
+The reference workload for 10 s after 14 s of warm-up, on a shared machine:
+
+| JVM options | µs per document | Longest pause |
+|---|---|---|
+| **G1, the default** | 16.5, 19.7 | 28, 31 ms |
+| G1 with transparent huge pages | 16.5, 18.4 | 89, 121 ms |
+| Parallel collector with transparent huge pages | 18.4 | 241 ms |
+
+Both alternatives were expected to save CPU. Neither did beyond the noise, and both lengthened pauses.

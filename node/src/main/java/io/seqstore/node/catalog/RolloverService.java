@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RolloverService {
     /** Set on a successor to the id of the index that it replaces. */
-    static final String SOURCE_INDEX_ID_KEY = "index.lifecycle.rollover_source_id";
+    public static final String SOURCE_INDEX_ID_KEY = "index.lifecycle.rollover_source_id";
 
     private final Catalog catalog;
     private final AdminService admin;

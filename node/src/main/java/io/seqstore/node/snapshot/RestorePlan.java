@@ -9,6 +9,7 @@ import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.RestoreBlock;
+import io.seqstore.node.catalog.RolloverService;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +75,8 @@ public record RestorePlan(
         }
         Map<String, String> settings = new TreeMap<>(index.settings());
         settings.put(IndexSettings.RESTORE_SOURCE_KEY, source);
+        // The index id in this setting can belong to an unrelated index of this cluster.
+        settings.remove(RolloverService.SOURCE_INDEX_ID_KEY);
         if (!targetName.equals(index.name())) {
             IndexNames.validateName(targetName, false);
             settings.remove(IndexSettings.HIDDEN.key());

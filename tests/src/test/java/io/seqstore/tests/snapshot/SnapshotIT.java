@@ -139,6 +139,39 @@ class SnapshotIT {
         }
     }
 
+    @Test
+    void restoredIndexIsNoRolloverSuccessor() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            String noReplicas = "\"settings\": {\"number_of_replicas\": 0}";
+            client.put("/events-1", "{" + noReplicas + ", \"aliases\": {\"current\": {}}}")
+                    .requireSuccess();
+            // The successor cannot accept writes on one node, so the rollover stops before its switch.
+            assertThat(client.post("/current/_rollover?timeout=100ms", "{\"settings\": {\"number_of_replicas\": 2}}")
+                            .status())
+                    .isEqualTo(503);
+            client.put("/events-000002/_settings", "{" + noReplicas + "}").requireSuccess();
+            createSnapshot(client, "first");
+            client.delete("/events-000002").requireSuccess();
+            client.post(
+                            REPOSITORY + "/first/_restore" + WAIT,
+                            Map.of(
+                                    "indices",
+                                    "events-000002",
+                                    "rename_pattern",
+                                    ".+",
+                                    "rename_replacement",
+                                    "restored"))
+                    .requireSuccess();
+
+            assertThat(client.post("/current/_rollover?dry_run")
+                            .requireSuccess()
+                            .path("new_index")
+                            .asText())
+                    .isEqualTo("events-000002");
+        }
+    }
+
     private TestCluster startCluster(int nodeCount) throws IOException, InterruptedException {
         TestCluster cluster = TestCluster.builder(nodeCount)
                 .withSetting("path.repo", sharedDirectory.toString())

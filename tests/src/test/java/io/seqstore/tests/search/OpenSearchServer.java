@@ -97,6 +97,9 @@ public final class OpenSearchServer implements AutoCloseable {
                         "network.host: 127.0.0.1",
                         "http.port: " + ports.getBasePort(),
                         "transport.port: " + (ports.getBasePort() + 1),
+                        // Otherwise responses can depend on the core count and on the timing of garbage collection.
+                        "search.concurrent_segment_search.mode: none",
+                        "indices.breaker.total.use_real_memory: false",
                         "cluster.routing.allocation.disk.threshold_enabled: false"));
     }
 

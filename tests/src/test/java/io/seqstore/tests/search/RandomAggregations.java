@@ -89,8 +89,6 @@ record RandomAggregations(RandomValues values, RandomQueries queries) {
     }
 
     private String createDateHistogram(boolean isTopLevel, boolean allowsManyBuckets) {
-        // OpenSearch applies the offset twice inside an empty parent bucket.
-        String offset = isTopLevel ? values.nextOption("offset", "\"+6h\"", "\"-20m\"") : "";
         String interval = allowsManyBuckets
                 ? values.selectOne(
                         "\"calendar_interval\":\"hour\"",
@@ -104,11 +102,14 @@ record RandomAggregations(RandomValues values, RandomQueries queries) {
                         "\"calendar_interval\":\"quarter\"",
                         "\"calendar_interval\":\"year\"",
                         "\"fixed_interval\":\"30d\"");
-        return "\"date_histogram\":{\"field\":\"" + queries.selectDateField().name() + "\"," + interval
-                + values.nextTimeZone()
-                + offset
+        String field = queries.selectDateField().name();
+        String timeZone = values.nextTimeZone();
+        String offset = values.nextOption("offset", "\"+6h\"", "\"-20m\"");
+        // Inside an empty parent bucket, OpenSearch applies the offset to extended_bounds twice. SearchApiIT covers this case.
+        String bounds = isTopLevel || offset.isEmpty() ? "{\"min\":1698000000000,\"max\":1714000000000}" : "{}";
+        return "\"date_histogram\":{\"field\":\"" + field + "\"," + interval + timeZone + offset
                 + values.nextOption("format", "\"epoch_millis\"", "\"yyyy-MM-dd HH:mm XXX\"")
-                + createHistogramOptions("{\"min\":1698000000000,\"max\":1714000000000}") + "}";
+                + createHistogramOptions(bounds) + "}";
     }
 
     private String createHistogram() {

@@ -56,6 +56,21 @@ class SearchApiIT {
     }
 
     @Test
+    void appliesOffsetOnceInsideEmptyBuckets() {
+        String children = """
+                {"months":{"date_histogram":{"field":"@timestamp","calendar_interval":"1M","offset":"-20m",
+                "extended_bounds":{"min":"2023-10-22","max":"2023-12-15"}}}}""";
+        JsonNode aggregations = cluster.getClient().post("/app-*/_search", """
+                {"size":0,"aggs":{"filtered":{"filter":{"match_none":{}},"aggs":CHILDREN},
+                "gaps":{"histogram":{"field":"number","interval":10000,"extended_bounds":{"min":-1,"max":0}},"aggs":CHILDREN}}}"""
+                .replace("CHILDREN", children)).requireSuccess().path("aggregations");
+        List<JsonNode> parents = Stream.of("/filtered", "/gaps/buckets/0", "/gaps/buckets/1").map(aggregations::at).toList();
+        assertThat(parents).map(parent -> parent.path("doc_count").asInt(-1)).containsExactly(0, 0, DOCUMENT_COUNT);
+        assertThat(parents).allSatisfy(parent -> assertThat(parent.path("months").findValuesAsText("key_as_string"))
+                .containsExactly("2023-09-30T23:40:00.000Z", "2023-10-31T23:40:00.000Z", "2023-11-30T23:40:00.000Z"));
+    }
+
+    @Test
     void answersGrafanaRequestSequence() {
         JsonClient client = cluster.getClient();
         assertThat(client.get("/").requireSuccess().at("/version/build_flavor").asText())

@@ -98,7 +98,9 @@ public final class DistributedSearch implements AutoCloseable {
             });
         }
         acceptFailures(page.awaitResponses(), source);
-        requireRemainingIndex();
+        if (scrollTotalHits > 0 && countDeletedIndices() == request.indices().size()) {
+            throw StoreException.ofIndexNotFound(request.indices().getFirst().name());
+        }
         if (failures.isEmpty()) {
             result.queryResult.getFieldErrors().throwFirstError();
         }
@@ -134,13 +136,11 @@ public final class DistributedSearch implements AutoCloseable {
         }
     }
 
-    /** A deleted index is skipped, as lifecycle deletion requires, unless no other index is left. */
-    private void requireRemainingIndex() {
+    long countDeletedIndices() {
         ClusterMetadata metadata = peers.getMetadata();
-        List<IndexMetadata> indices = request.indices();
-        if (!indices.isEmpty() && indices.stream().allMatch(index -> metadata.findIndex(index.indexId()) == null)) {
-            throw StoreException.ofIndexNotFound(indices.getFirst().name());
-        }
+        return request.indices().stream()
+                .filter(index -> metadata.findIndex(index.indexId()) == null)
+                .count();
     }
 
     private void acceptFailures(List<ShardFailure> pageFailures, SearchSource source) {

@@ -30,6 +30,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Search on one node: it coordinates requests, and serves other coordinators from its own copies. Thread-safe. */
 public final class SearchService implements AutoCloseable {
@@ -103,39 +105,46 @@ public final class SearchService implements AutoCloseable {
         return contexts.createTask(maxDuration);
     }
 
-    /** Runs a search, or opens a scroll and returns its first page. Blocks. */
-    public SearchResult executeSearch(SearchRequest request, SearchTask task) throws IOException, InterruptedException {
+    /**
+     * Runs a search, or opens a scroll and returns its first page. Blocks.
+     *
+     * @param requestFactory resolves the indices for each attempt. If one is deleted during an attempt, the search starts
+     *     again, because an alias may now name others. The last attempt skips a deleted index.
+     */
+    public SearchResult executeSearch(Supplier<SearchRequest> requestFactory, SearchTask task)
+            throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
+            boolean isLastAttempt = attempt == MAX_ATTEMPT_COUNT;
+            SearchRequest request = requestFactory.get();
+            DistributedSearch search = openSearch(request);
+            String scrollId = null;
             try {
-                return executeOnce(request, task);
+                SearchResult result = search.executePage(task);
+                if (isLastAttempt || search.countDeletedIndices() == 0) {
+                    scrollId = registerIfScroll(search, request);
+                    result.scrollId = scrollId;
+                    return result;
+                }
             } catch (DistributedSearch.FetchFailedException e) {
-                if (attempt == MAX_ATTEMPT_COUNT) {
+                if (isLastAttempt) {
                     throw e;
                 }
                 Thread.sleep(RETRY_DELAY);
+            } finally {
+                if (scrollId == null) {
+                    search.close();
+                }
             }
         }
     }
 
-    private SearchResult executeOnce(SearchRequest request, SearchTask task) throws IOException, InterruptedException {
-        DistributedSearch search = openSearch(request);
-        String scrollId = null;
-        try {
-            SearchResult result = search.executePage(task);
-            if (request.scrollKeepAlive() != null) {
-                scrollId = scrolls.registerScroll(
-                        search,
-                        request.scrollKeepAlive(),
-                        (long) QueryHandler.PARSED_BYTES_PER_BODY_BYTE
-                                * request.body().toString().length());
-                result.scrollId = scrollId;
-            }
-            return result;
-        } finally {
-            if (scrollId == null) {
-                search.close();
-            }
+    private @Nullable String registerIfScroll(DistributedSearch search, SearchRequest request) {
+        if (request.scrollKeepAlive() == null) {
+            return null;
         }
+        long bodyLength = request.body().toString().length();
+        return scrolls.registerScroll(
+                search, request.scrollKeepAlive(), QueryHandler.PARSED_BYTES_PER_BODY_BYTE * bodyLength);
     }
 
     /** Returns a search whose pages the caller requests itself. It must be closed. */

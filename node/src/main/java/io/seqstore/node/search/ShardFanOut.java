@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -199,9 +198,10 @@ abstract class ShardFanOut {
     }
 
     private void handleFailure(PendingResponses.Exchange<NodeRequest> exchange, ShardFailure failure) {
-        if (failure.error().getStatus() < 500
-                || failure.isTimeout()
-                || exchange.request().reusesViews()) {
+        // A data node can learn of an index deletion first. The retries end when this node has learned of it too.
+        boolean isRetryable =
+                failure.error().getStatus() >= 500 || failure.error().getType().equals("index_not_found_exception");
+        if (!isRetryable || failure.isTimeout() || exchange.request().reusesViews()) {
             recordFinalFailure(failure);
             return;
         }
@@ -220,12 +220,11 @@ abstract class ShardFanOut {
         if (error.getStatus() < 500) {
             throw error;
         }
-        ShardId shardId = failure.target().shardId();
         throw new StoreException(
                 error.getStatus(),
                 error.getType(),
-                "shard [" + peers.getMetadata().getIndex(shardId.indexId()).name() + "][" + shardId.shardNumber()
-                        + "] cannot be searched: " + error.getReason(),
+                peers.getMetadata().describeShard(failure.target().shardId()) + " cannot be searched: "
+                        + error.getReason(),
                 error);
     }
 }

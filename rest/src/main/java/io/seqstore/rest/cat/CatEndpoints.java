@@ -217,14 +217,18 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                         row -> DateTimeFormatter.ofPattern("HH:mm:ss").format(now.atOffset(ZoneOffset.UTC)));
     }
 
-    private RestResponse renderCount(RestRequest request) throws IOException, InterruptedException {
+    private SearchRequest createCountRequest(RestRequest request) {
         List<IndexMetadata> indices =
                 IndexParameters.resolveIndices(catalog, request).indices();
         indices.forEach(RestoreBlock::requireRestored);
         ObjectNode body = Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", true);
+        return new SearchRequest(indices, body, null, List.of(), false, null);
+    }
+
+    private RestResponse renderCount(RestRequest request) throws IOException, InterruptedException {
         try (SearchTask task = node.getSearchService().createTask()) {
             SearchResult result = node.getSearchService()
-                    .executeSearch(new SearchRequest(indices, body, null, List.of(), false, null), task);
+                    .executeSearch(() -> createCountRequest(request), task);
             return CatEndpoints.<SearchResult>createTimestampedTable()
                     .addColumn("count,dc", SearchResult::getTotalHits)
                     .renderRows(request, List.of(result));

@@ -59,7 +59,8 @@ public final class SearchEndpoints {
         try (SearchTask task = service.createTask()) {
             request.addDisconnectListener(task::cancel);
             SearchResult result = service.executeSearch(
-                    new SearchTargets(catalog, request).createRequest(body, ScrollEndpoints.getKeepAlive(request)),
+                    () -> new SearchTargets(catalog, request)
+                            .createRequest(body, ScrollEndpoints.getKeepAlive(request)),
                     task);
             return RestResponse.ofBytes(
                     200,
@@ -84,7 +85,7 @@ public final class SearchEndpoints {
         try (SearchTask task = service.createTask()) {
             request.addDisconnectListener(task::cancel);
             SearchResult result =
-                    service.executeSearch(new SearchTargets(catalog, request).createRequest(body, null), task);
+                    service.executeSearch(() -> new SearchTargets(catalog, request).createRequest(body, null), task);
             return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, RawJson.renderObject(task, generator -> {
                 generator.writeNumberField("count", result.getTotalHits());
                 result.renderShards(generator);

@@ -44,7 +44,8 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
         String allowPartial = parameters.apply("allow_partial_search_results");
         return new SearchRequest(
                 resolveIndices(),
-                body,
+                // A scroll modifies its body, which another attempt may need.
+                scrollKeepAlive == null ? body : body.deepCopy(),
                 parameters.apply("preference"),
                 routing == null || routing.isEmpty() ? List.of() : List.of(routing.split(",")),
                 allowPartial == null

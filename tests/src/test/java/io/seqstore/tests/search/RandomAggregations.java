@@ -105,7 +105,8 @@ record RandomAggregations(RandomValues values, RandomQueries queries) {
         String field = queries.selectDateField().name();
         String timeZone = values.nextTimeZone();
         String offset = values.nextOption("offset", "\"+6h\"", "\"-20m\"");
-        // Inside an empty parent bucket, OpenSearch applies the offset to extended_bounds twice. SearchApiIT covers this case.
+        // Inside an empty parent bucket, OpenSearch applies the offset to extended_bounds twice. SearchApiIT covers
+        // this case.
         String bounds = isTopLevel || offset.isEmpty() ? "{\"min\":1698000000000,\"max\":1714000000000}" : "{}";
         return "\"date_histogram\":{\"field\":\"" + field + "\"," + interval + timeZone + offset
                 + values.nextOption("format", "\"epoch_millis\"", "\"yyyy-MM-dd HH:mm XXX\"")

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -60,14 +62,50 @@ class SearchApiIT {
         String children = """
                 {"months":{"date_histogram":{"field":"@timestamp","calendar_interval":"1M","offset":"-20m",
                 "extended_bounds":{"min":"2023-10-22","max":"2023-12-15"}}}}""";
-        JsonNode aggregations = cluster.getClient().post("/app-*/_search", """
+        JsonNode aggregations = cluster.getClient()
+                .post("/app-*/_search", """
                 {"size":0,"aggs":{"filtered":{"filter":{"match_none":{}},"aggs":CHILDREN},
-                "gaps":{"histogram":{"field":"number","interval":10000,"extended_bounds":{"min":-1,"max":0}},"aggs":CHILDREN}}}"""
-                .replace("CHILDREN", children)).requireSuccess().path("aggregations");
-        List<JsonNode> parents = Stream.of("/filtered", "/gaps/buckets/0", "/gaps/buckets/1").map(aggregations::at).toList();
+                "gaps":{"histogram":{"field":"number","interval":10000,"extended_bounds":{"min":-1,"max":0}},"aggs":CHILDREN}}}""".replace("CHILDREN", children))
+                .requireSuccess()
+                .path("aggregations");
+        List<JsonNode> parents = Stream.of("/filtered", "/gaps/buckets/0", "/gaps/buckets/1")
+                .map(aggregations::at)
+                .toList();
         assertThat(parents).map(parent -> parent.path("doc_count").asInt(-1)).containsExactly(0, 0, DOCUMENT_COUNT);
-        assertThat(parents).allSatisfy(parent -> assertThat(parent.path("months").findValuesAsText("key_as_string"))
-                .containsExactly("2023-09-30T23:40:00.000Z", "2023-10-31T23:40:00.000Z", "2023-11-30T23:40:00.000Z"));
+        assertThat(parents)
+                .allSatisfy(parent -> assertThat(parent.path("months").findValuesAsText("key_as_string"))
+                        .containsExactly(
+                                "2023-09-30T23:40:00.000Z", "2023-10-31T23:40:00.000Z", "2023-11-30T23:40:00.000Z"));
+    }
+
+    @Test
+    void followsAliasWhoseIndexIsReplacedDuringSearch() {
+        JsonClient client = cluster.getClient();
+        int generationCount = 8;
+        for (int generation = 0; generation < generationCount; generation++) {
+            client.post("/generation-" + generation + "/_doc?refresh=true", "{}")
+                    .requireSuccess();
+        }
+        client.put("/generation-0/_alias/current", null).requireSuccess();
+        for (int generation = 1; generation < generationCount; generation++) {
+            String actions = """
+                    {"actions":[{"add":{"index":"generation-%d","alias":"current"}},{"remove_index":{"index":"generation-%d"}}]}""".formatted(generation, generation - 1);
+            CompletableFuture<JsonNode> replacement = CompletableFuture.supplyAsync(
+                    () -> client.post("/_aliases", actions).requireSuccess(), Thread::startVirtualThread);
+            List<Integer> totals = Stream.iterate(
+                            0, number -> number == 0 || !replacement.isDone(), number -> number + 1)
+                    .gather(Gatherers.mapConcurrent(
+                            4,
+                            _ -> client.get("/current/_search")
+                                    .requireSuccess()
+                                    .at("/hits/total/value")
+                                    .asInt()))
+                    .toList();
+            replacement.join();
+            assertThat(totals).containsOnly(1);
+        }
+        assertThat(client.get("/generation-0/_search").status()).isEqualTo(404);
+        client.delete("/generation-" + (generationCount - 1)).requireSuccess();
     }
 
     @Test

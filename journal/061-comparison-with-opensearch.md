@@ -23,12 +23,26 @@ The first run differed in 12 of 1,200 queries, 115 of 1,200 aggregations, 51 of 
 
 - `time_zone` shifts a range bound given in epoch milliseconds.
 - `missing` counts 0 documents if its only sub-aggregation is on an unmapped field. Without the sub-aggregation it counted 79, as seqstore does.
-- A date histogram inside an empty bucket applies `offset` twice.
+- A date histogram inside an empty bucket applies `offset` to `extended_bounds` twice.
+- `terms` with `min_doc_count` 0 lists the `missing` key although every live document has a value. Deleting one of two documents is enough: its
+  tombstone has no fields.
 - An ascending sort on `date_nanos` with `missing: _first` got no response within 20 s.
 - `range` buckets on a float field use unrounded bounds, and so disagree with a `range` query. seqstore rounds in both.
 
 Two differences remain by design and are not compared: deleting an absent document does not advance `_version`, and a sloppy phrase that matches in
 several ways can be highlighted differently.
+
+## A failure that looked like a race
+
+The aggregation comparison failed in CI and passed on a development machine. The suspects were segment layout, merge order and summation order. None
+was the cause: CI had tested an older commit, whose generator still produced the double offset, and a rerun of that commit failed in 2 of 1,200 requests.
+For months shifted by -20 minutes, OpenSearch returned keys at 23:20 and seqstore at 23:40.
+
+The first workaround had removed `offset` from every nested histogram, which lost coverage and changed all later random requests. The generator now
+produces the original requests, and empties only the `extended_bounds` of a nested histogram with an offset. A test with fixed keys covers that case.
+
+Trying more seeds found the tombstone difference at seed 6. It can depend on when OpenSearch merges, so each index now has a live document without
+values. As a precaution, OpenSearch also runs without concurrent segment search and without the circuit breaker that measures the real heap.
 
 ## Wrong guess
 

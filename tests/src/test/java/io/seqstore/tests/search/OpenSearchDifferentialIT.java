@@ -48,6 +48,9 @@ class OpenSearchDifferentialIT {
             for (int operationCount : new int[] {1500, 600, 20, 300, 5}) {
                 sendBulk(index, documents.createBulk(operationCount, ID_COUNT));
             }
+            // With min_doc_count 0, OpenSearch lists the "missing" key for its tombstones until a merge drops them.
+            // A live document without values makes both systems always list that key.
+            sendBulk(index, "{\"index\":{\"_id\":\"empty\"}}\n{\"uid\":" + ID_COUNT + "}\n");
         }
     }
 

@@ -14,17 +14,19 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Gathers the dynamic fields of indices, which only their shards know. Thread-safe. */
 final class DynamicFields implements ShardRunner.ShardOperation {
-    /** Of conflicting types, a mapping shows the first, so the order must not depend on which shard answers first. */
-    private static final Comparator<FieldMapping> ORDER =
+    private static final Comparator<FieldMapping> BY_NAME_AND_TYPE =
             Comparator.comparing(FieldMapping::name).thenComparing(FieldMapping::typeName);
 
-    private final Map<Long, Set<FieldMapping>> fieldsByIndexId = new HashMap<>();
+    /**
+     * Of conflicting types, a mapping shows the first. A rank orders fields by the lowest shard that has them, then by
+     * their age in that shard, whichever shard answers first.
+     */
+    private final Map<Long, Map<FieldMapping, Long>> ranksByIndexId = new HashMap<>();
 
     /** Asks one copy of every shard. Blocks. */
     static DynamicFields collectFields(Peers peers, Collection<IndexMetadata> indices, SearchTask task)
@@ -39,7 +41,9 @@ final class DynamicFields implements ShardRunner.ShardOperation {
                     @Override
                     void readResponse(String nodeName, long contextId, List<ShardTarget> targets, WireReader reader) {
                         while (reader.hasRemaining()) {
-                            result.addFields(reader.readVarLong(), FieldCatalog.readFields(reader));
+                            long indexId = reader.readVarLong();
+                            FieldCatalog.readFields(reader)
+                                    .forEach(field -> result.addField(indexId, field, reader.readVarLong()));
                         }
                     }
                 };
@@ -54,24 +58,33 @@ final class DynamicFields implements ShardRunner.ShardOperation {
         return result;
     }
 
-    private synchronized void addFields(long indexId, List<FieldMapping> fields) {
-        fieldsByIndexId.computeIfAbsent(indexId, _ -> new TreeSet<>(ORDER)).addAll(fields);
+    private synchronized void addField(long indexId, FieldMapping field, long rank) {
+        ranksByIndexId
+                .computeIfAbsent(indexId, _ -> new TreeMap<>(BY_NAME_AND_TYPE))
+                .merge(field, rank, Math::min);
     }
 
     synchronized List<FieldMapping> getFields(long indexId) {
-        return List.copyOf(fieldsByIndexId.getOrDefault(indexId, Set.of()));
+        return ranksByIndexId.getOrDefault(indexId, Map.of()).entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     @Override
     public void processShard(int shardIndex, ShardView shard) {
-        addFields(shard.index().indexId(), shard.view().getCatalog().getDynamicFields());
+        long rank = (long) shardIndex << Integer.SIZE;
+        for (FieldMapping field : shard.view().getCatalog().getDynamicFields()) {
+            addField(shard.index().indexId(), field, rank++);
+        }
     }
 
     @Override
     public synchronized CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
-        fieldsByIndexId
-                .keySet()
-                .forEach(indexId -> FieldCatalog.writeFields(getFields(indexId), response.writeVarLong(indexId)));
+        ranksByIndexId.forEach((indexId, ranks) -> {
+            FieldCatalog.writeFields(List.copyOf(ranks.keySet()), response.writeVarLong(indexId));
+            ranks.values().forEach(response::writeVarLong);
+        });
         return CompletableFuture.completedFuture(response);
     }
 }

@@ -4,12 +4,17 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.index.SearchView;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Opens views of this node's copies. */
 record LocalViews(Supplier<ClusterMetadata> metadata, LocalCopies copies, IndexingService indexing)
@@ -39,6 +44,21 @@ record LocalViews(Supplier<ClusterMetadata> metadata, LocalCopies copies, Indexi
             view.thenAccept(SearchView::close);
             throw StoreException.ofUnavailableShard("the copy of shard " + shardId + " changed during the search");
         }
-        return new ShardView(view.join(), index, copy.history());
+        // Few queries need the names. They are kept, so that all pages of a scroll see the same aliases.
+        AtomicReference<List<String>> indexNames = new AtomicReference<>(List.of());
+        return new ShardView(
+                view.join(),
+                index,
+                () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(shardId.indexId()) : names),
+                copy.history());
+    }
+
+    /** Returns the names of the index, its aliases and its data stream. Throws status 404 if it has been deleted. */
+    private List<String> listIndexNames(long indexId) {
+        ClusterMetadata current = metadata.get();
+        String indexName = current.getIndex(indexId).name();
+        Map<String, IndexGroup> groups = IndexGroup.ENTRIES.getValues(current);
+        groups.values().removeIf(group -> group.findMember(indexName) == null);
+        return Stream.concat(Stream.of(indexName), groups.keySet().stream()).toList();
     }
 }

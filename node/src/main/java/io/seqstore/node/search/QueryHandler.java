@@ -86,8 +86,8 @@ final class QueryHandler {
             BiConsumer<Hit, byte[]> consumer) {
         ShardView shard =
                 requireNonNull(context.viewsByShardIndex.get(hits.getFirst().shardIndex()));
-        try (QueryContext queryContext =
-                new QueryContext(shard.view(), shard.index(), source.nowMillis(), task, new FieldErrors())) {
+        try (QueryContext queryContext = new QueryContext(
+                shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task, new FieldErrors())) {
             new HitRenderer(source.fetchOptions(), source.query(), source.order(), queryContext)
                     .renderHits(hits, shard::loadDocuments, consumer);
         } catch (IOException e) {
@@ -116,7 +116,7 @@ final class QueryHandler {
         @Override
         public void processShard(int shardIndex, ShardView shard) throws IOException {
             task.checkActive();
-            phase.searchShard(shardIndex, shard.view(), shard.index());
+            phase.searchShard(shardIndex, shard.view(), shard.index(), shard.indexNames());
         }
 
         @Override

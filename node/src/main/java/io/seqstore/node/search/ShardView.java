@@ -8,9 +8,11 @@ import io.seqstore.storage.History;
 import io.seqstore.storage.StoredOperation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A view of a local copy with the history that holds its sources. The open view keeps compaction from dropping them. */
-record ShardView(SearchView view, IndexMetadata index, History history) implements AutoCloseable {
+record ShardView(SearchView view, IndexMetadata index, Supplier<List<String>> indexNames, History history)
+        implements AutoCloseable {
     List<StoredDocument> loadDocuments(long[] seqNos) {
         List<StoredDocument> documents = new ArrayList<>(seqNos.length);
         for (StoredOperation stored : history.readOperations(seqNos)) {

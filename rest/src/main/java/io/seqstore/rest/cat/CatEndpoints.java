@@ -227,8 +227,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
 
     private RestResponse renderCount(RestRequest request) throws IOException, InterruptedException {
         try (SearchTask task = node.getSearchService().createTask()) {
-            SearchResult result = node.getSearchService()
-                    .executeSearch(() -> createCountRequest(request), task);
+            SearchResult result = node.getSearchService().executeSearch(() -> createCountRequest(request), task);
             return CatEndpoints.<SearchResult>createTimestampedTable()
                     .addColumn("count,dc", SearchResult::getTotalHits)
                     .renderRows(request, List.of(result));

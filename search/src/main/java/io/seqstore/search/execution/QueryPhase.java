@@ -15,6 +15,7 @@ import io.seqstore.search.query.sort.TopHits;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the query phase of one search on the shards of one node, and merges their results. Thread-safe. */
@@ -35,8 +36,10 @@ public final class QueryPhase {
     }
 
     /** If this throws, the shard has contributed nothing, or {@link #getResult} throws too. */
-    public void searchShard(int shardIndex, SearchView view, IndexMetadata index) throws IOException {
-        try (QueryContext context = new QueryContext(view, index, source.nowMillis(), task, new FieldErrors())) {
+    public void searchShard(int shardIndex, SearchView view, IndexMetadata index, Supplier<List<String>> indexNames)
+            throws IOException {
+        try (QueryContext context =
+                new QueryContext(view, index, indexNames, source.nowMillis(), task, new FieldErrors())) {
             ShardAggregator aggregator = new ShardAggregator(source.aggregations(), context);
             HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
             TopHits topHits = source.size() == 0

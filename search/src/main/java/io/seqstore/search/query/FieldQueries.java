@@ -100,7 +100,7 @@ public final class FieldQueries {
         List<String> texts = values.stream().map(JsonNode::asText).toList();
         return switch (name) {
             case "_id" -> context.getView().newIdsQuery(texts);
-            case "_index" -> Wildcards.matchesAny(texts, context.getIndex().name()) ? Queries.ALL : Queries.NONE;
+            case "_index" -> context.createIndexQuery(indexName -> Wildcards.matchesAny(texts, indexName));
             default ->
                 createQuery(
                         context,
@@ -215,7 +215,8 @@ public final class FieldQueries {
     static Query createPatternQuery(
             QueryContext context, String name, String queryType, String pattern, Function<String, Automaton> compiler) {
         if (name.equals("_index")) {
-            return Operations.run(compiler.apply(pattern), context.getIndex().name()) ? Queries.ALL : Queries.NONE;
+            Automaton automaton = compiler.apply(pattern);
+            return context.createIndexQuery(indexName -> Operations.run(automaton, indexName));
         }
         if (name.equals("_id")) {
             throw StoreException.ofIllegalArgument("[" + queryType + "] queries on [_id] are not supported");

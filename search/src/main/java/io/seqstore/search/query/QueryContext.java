@@ -9,6 +9,8 @@ import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -28,6 +30,7 @@ public final class QueryContext implements AutoCloseable {
 
     private final SearchView view;
     private final IndexMetadata index;
+    private final Supplier<List<String>> indexNames;
     private final long nowMillis;
     private final SearchTask task;
     private final FieldErrors fieldErrors;
@@ -38,9 +41,15 @@ public final class QueryContext implements AutoCloseable {
     private @Nullable DocumentBatch scratchBatch;
 
     public QueryContext(
-            SearchView view, IndexMetadata index, long nowMillis, SearchTask task, FieldErrors fieldErrors) {
+            SearchView view,
+            IndexMetadata index,
+            Supplier<List<String>> indexNames,
+            long nowMillis,
+            SearchTask task,
+            FieldErrors fieldErrors) {
         this.view = view;
         this.index = index;
+        this.indexNames = indexNames;
         this.nowMillis = nowMillis;
         this.task = task;
         this.fieldErrors = fieldErrors;
@@ -99,6 +108,11 @@ public final class QueryContext implements AutoCloseable {
 
     public IndexMetadata getIndex() {
         return index;
+    }
+
+    /** Matches all documents if {@code predicate} accepts the name of the index, its data stream or one of its aliases. */
+    Query createIndexQuery(Predicate<String> predicate) {
+        return indexNames.get().stream().anyMatch(predicate) ? Queries.ALL : Queries.NONE;
     }
 
     public long getNowMillis() {

@@ -66,7 +66,7 @@ class QueryPhaseTest {
                     new QueryPhase(SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0), null, task);
             for (int index = 0; index < shards.size(); index++) {
                 try (SearchView view = shards.get(index).acquireView()) {
-                    phase.searchShard(index, view, INDEX);
+                    phase.searchShard(index, view, INDEX, () -> List.of(INDEX.name()));
                 }
             }
             phase.getResult().getFieldErrors().throwFirstError();

@@ -215,6 +215,27 @@ class CatalogApiIT extends SharedCluster {
     }
 
     @Test
+    void showsOldestVariantInMapping() {
+        first.sendRequest("POST /variants/_doc {'a':'x','b':true}");
+        first.sendRequest("POST /variants/_doc {'a':true,'b':'x'}");
+        second.checkResponse(
+                "GET /variants/_mapping",
+                200,
+                "{'variants':{'mappings':{'properties':{'a':{'type':'text'},'b':{'type':'boolean'}}}}}");
+    }
+
+    @Test
+    void matchesAliasesAndDataStreamsInIndexField() {
+        first.sendRequest("PUT /aliased-index {'aliases':{'aliased-name':{}}}");
+        first.sendRequest("POST /aliased-index/_doc?refresh=true {}");
+        first.sendRequest("POST /logs-named-default/_doc?refresh=true {}");
+        for (String query : List.of(
+                "_index:aliased-name", "_index:aliased-n*", "_index:logs-named-default", "-_index:aliased-name")) {
+            second.checkResponse("GET /aliased-index,logs-named-default/_count?q=" + query, 200, "{'count':1}");
+        }
+    }
+
+    @Test
     void rollsOverBySizeAndAgeAndDeletesByAge() {
         String policy =
                 "PUT /_ilm/policy/short {'policy':{'phases':{'hot':{'actions':{'rollover':{%s}}},'delete':{'min_age':'%s','actions':{'delete':{}}}}}}";

@@ -42,7 +42,8 @@ The first workaround had removed `offset` from every nested histogram, which los
 produces the original requests, and empties only the `extended_bounds` of a nested histogram with an offset. A test with fixed keys covers that case.
 
 Trying more seeds found the tombstone difference at seed 6. It can depend on when OpenSearch merges, so each index now has a live document without
-values. As a precaution, OpenSearch also runs without concurrent segment search and without the circuit breaker that measures the real heap.
+values. At seed 8, OpenSearch threw `ArrayIndexOutOfBoundsException` in its rewrite of a date histogram to range filters, which is now switched off.
+As a precaution, it also runs without periodic refreshes, concurrent segment search and the circuit breaker that measures the real heap.
 
 ## Wrong guess
 

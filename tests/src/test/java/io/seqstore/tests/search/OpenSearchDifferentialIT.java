@@ -63,9 +63,10 @@ class OpenSearchDifferentialIT {
     }
 
     private static void createIndex(String index, int shardCount, String mapping) {
+        // Without periodic refreshes, the segments of OpenSearch do not depend on the speed of the machine.
         openSearch
                 .getClient()
-                .put("/" + index, "{\"mappings\":" + mapping + "}")
+                .put("/" + index, "{\"settings\":{\"refresh_interval\":-1},\"mappings\":" + mapping + "}")
                 .requireSuccess();
         cluster.getClient()
                 .put(

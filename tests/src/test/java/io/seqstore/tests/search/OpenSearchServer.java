@@ -100,6 +100,8 @@ public final class OpenSearchServer implements AutoCloseable {
                         // Otherwise responses can depend on the core count and on the timing of garbage collection.
                         "search.concurrent_segment_search.mode: none",
                         "indices.breaker.total.use_real_memory: false",
+                        // This optimization applies only to some segments, and throws for some nested histograms.
+                        "search.max_aggregation_rewrite_filters: 0",
                         "cluster.routing.allocation.disk.threshold_enabled: false"));
     }
 

@@ -39,7 +39,7 @@ operations it is, by calculation, 0.7 s of one thread against 3.8 s. [052](052-s
 
 ## Choice
 
-`segments`. It loses up to a factor of two on searches that take about a millisecond, and it is some 3,000 lines that Lucene would otherwise provide.
+`segments`. It loses up to a factor of two on searches that take about a millisecond, and it is some 5,000 lines that Lucene would otherwise provide.
 `LuceneEquivalenceTest` compares its terms, postings, values, hits and scores with those of `IndexWriter`.
 
 ## Wrong guesses and later changes

@@ -24,7 +24,7 @@ public record IndexingSettings(
     public static final Setting<Duration> BACKLOG_LIMIT = Setting.ofDuration("indexing.backlog_limit", "2500ms");
 
     /**
-     * Whether replicas import the primary's segments instead of indexing. It saves CPU and doubles the replication traffic,
+     * Whether replicas import the primary's segments instead of indexing. It saves CPU and more than doubles the replication traffic,
      * so turn it off where the network is the limit (journal/052-segment-sharing.md).
      */
     public static final Setting<Boolean> SHARE_SEGMENTS = Setting.ofBoolean("indexing.share_segments", true);

@@ -29,7 +29,7 @@ Found outside the random seeds: the removal of equally slow copies and the slow 
 ([010](010-replication-core.md)), and, by code review, an out-of-memory exit when a bulk made 2,000 small updates of a
 1 MB document. Simulated documents are tiny, so the simulator cannot find that kind.
 
-Four failures were the simulator's own or a documented limit:
+Five failures were the simulator's own or a documented limit:
 
 | Seed | Cause | Change to the simulator |
 |---|---|---|
@@ -37,6 +37,15 @@ Four failures were the simulator's own or a documented limit:
 | 3117230 | The log position reported before restoring an old image came from a recreated WAL, so the image was undetectable. | It reports the highest position of that disk. |
 | 3284792 | An injected crash escaped from a flush. | It is caught there too. |
 | 5396553 | A flipped byte in the last WAL frame of the only in-sync copy, then a power loss that dropped the end marker. The frame looked torn and was discarded without an error. This is the limit stated in `docs/storage-format.md`; it is not fixed. | A disk with a flipped byte no longer loses unsynced writes. |
+| 7806233 | Files with a corrupt manifest were replaced just after a delayed admission of their earlier incarnation, and the check took them for intact. | The check exempts a damaged disk under an earlier incarnation. |
+
+## Runs
+
+| Seeds | Result |
+|---|---|
+| 1,008,000 from 1,000,000 | 6 failures, all the last bug above |
+| From 3,000,000 and from 5,000,000, with byte flips added | Each stopped early, for the first four simulator failures |
+| 1,000,000 from 7,000,000, at commit 203f076, after the last protocol fix | 999,999 passed. Seed 7806233 passes with the corrected check, which draws no random number; the others were not run again. |
 
 ## Mutations
 

@@ -108,10 +108,16 @@ public final class ClusterChecker {
     void recordFilesDeleted(ShardId shardId, String nodeName) {
         ShardMetadata shard = cluster.getController().getMetadata().findShard(shardId);
         boolean wasIntact = intactCopies.remove(new CopyKey(shardId, nodeName));
+        InSyncCopy member = shard == null ? null : shard.findInSyncCopy(nodeName);
+        SimulatedNode node = cluster.getNode(nodeName);
+        // The admission of an earlier incarnation can commit while files that failed recovery are being replaced.
+        boolean failedRecovery = member != null
+                && node.isMediaDamaged()
+                && member.incarnation() < node.getProcess().getIncarnation();
         checkRule(
                 !wasIntact
-                        || shard == null
-                        || shard.findInSyncCopy(nodeName) == null
+                        || member == null
+                        || failedRecovery
                         || cluster.getModel(shardId).isAbandoned(),
                 "P1: the files of an in-sync copy were deleted",
                 nodeName,

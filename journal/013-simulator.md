@@ -27,7 +27,8 @@ Seeds are those of the simulator at the time, and replay differently now.
 
 Found outside the random seeds: the removal of equally slow copies and the slow detection of slow disks
 ([010](010-replication-core.md)), and, by code review, an out-of-memory exit when a bulk made 2,000 small updates of a
-1 MB document. Simulated documents are tiny, so the simulator cannot find that kind.
+1 MB document. Simulated documents are tiny, so the simulator cannot find that kind. The limit that fixed it was first
+checked before the retry rule, so an item with an unknown outcome got 429 and could be resent; a scenario covers that.
 
 Five failures were the simulator's own or a documented limit:
 

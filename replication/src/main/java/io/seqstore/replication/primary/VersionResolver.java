@@ -120,14 +120,6 @@ final class VersionResolver {
             stageOperation(itemIndex, item, null, null);
             return;
         }
-        if (updatedSourceBytes >= MAX_UPDATED_SOURCE_BYTES) {
-            // Every later item with an id is refused, so the coordinator can resend them in their order.
-            results.setFailure(
-                    itemIndex,
-                    StoreException.ofOverload("[" + id + "]: earlier updates of the shard request read "
-                            + updatedSourceBytes + " bytes, limit " + MAX_UPDATED_SOURCE_BYTES));
-            return;
-        }
         StagedOperation staged = stagedById.get(id);
         DocumentVersion current = staged != null ? staged.version() : log.findVersion(id);
         if (current != null) {
@@ -138,11 +130,18 @@ final class VersionResolver {
                     itemIndex, "the primary changed and the document was written since the first attempt");
             return;
         }
+        if (updatedSourceBytes >= MAX_UPDATED_SOURCE_BYTES) {
+            // Every later item with an id is refused, so the coordinator can resend them in their order.
+            results.setFailure(
+                    itemIndex,
+                    StoreException.ofOverload("[" + id + "]: earlier updates of the shard request read "
+                            + updatedSourceBytes + " bytes, limit " + MAX_UPDATED_SOURCE_BYTES));
+            return;
+        }
         DocumentVersion live = current == null || current.deleted() ? null : current;
         StoreException conflict = WriteConditions.findConflict(id, item, current);
         if (conflict != null) {
             results.setFailure(itemIndex, conflict);
-
         } else if (item.action() == WriteAction.UPDATE) {
             resolveUpdate(itemIndex, id, current, live == null ? null : readSource(live, staged));
         } else if (item.action() == WriteAction.DELETE && live == null && item.versionType() == VersionType.INTERNAL) {

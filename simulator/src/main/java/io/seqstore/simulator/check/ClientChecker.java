@@ -22,6 +22,7 @@ import java.util.function.LongPredicate;
  */
 public final class ClientChecker {
     private static final int UNKNOWN_OUTCOME_STATUS = 503;
+    private static final int OVERLOAD_STATUS = 429;
 
     private final ShardModel model;
     private final Coverage coverage;
@@ -103,6 +104,8 @@ public final class ClientChecker {
         long seqNo = results.getSeqNo(index);
         if (outcome == WriteOutcome.FAILED && results.getFailure(index).getStatus() == UNKNOWN_OUTCOME_STATUS) {
             coverage.countState(Coverage.State.RETRY_WITH_UNKNOWN_OUTCOME);
+        } else if (outcome == WriteOutcome.FAILED && results.getFailure(index).getStatus() == OVERLOAD_STATUS) {
+            model.recordNotApplied(key);
         } else if (hasStored(results, index)) {
             coverage.countState(Coverage.State.ACKNOWLEDGED_WRITE);
             OperationRecord stamped = model.findStamped(seqNo);

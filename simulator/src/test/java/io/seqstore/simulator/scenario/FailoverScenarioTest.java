@@ -3,9 +3,11 @@ package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.replication.port.RecoveryStatus;
@@ -137,6 +139,27 @@ class FailoverScenarioTest extends Scenario {
         assertThat(failure.getStatus()).isEqualTo(503);
         assertThat(failure.getReason()).contains("outcome unknown");
         assertSeqNoOnAllCopies("a", 2);
+    }
+
+    @Test
+    void updateLimitDoesNotHideAnUnknownOutcome() {
+        WriteRequest.Builder large =
+                new WriteRequest.Builder().addItem(WriteItem.of(WriteAction.INDEX, "large", null), new byte[8 << 20]);
+        awaitResult(cluster.getClient()
+                .sendWrite(
+                        shardId,
+                        large.build(RequestId.generate(scheduler.getWallClockMillis(), scheduler.getRandom(), 0, 1))));
+        network.holdMessages(matchSlot(replicaA, 1));
+        Reply<WriteResults> original = sendWrite(List.of(
+                WriteItem.of(WriteAction.UPDATE, "large", null),
+                WriteItem.of(WriteAction.INDEX, "a", null),
+                WriteItem.of(WriteAction.INDEX, "b", null)));
+        scheduler.runFor(15);
+        indexDocument("a");
+        promoteCopy(replicaA);
+
+        assertThat(awaitResult(original).getFailure(1).getStatus()).isEqualTo(503);
+        assertThat(awaitResult(original).getFailure(2).getStatus()).isEqualTo(429);
     }
 
     @Test

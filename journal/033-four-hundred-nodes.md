@@ -22,7 +22,7 @@ same code four times, which a real deployment does not.
 | After two healed partitions, 3,221 healthy copies were removed again, in waves of one node's copies | The cut-off side had given up its connections. Their close reached the other side up to 20 s later, and counted as a crash | Replication ignores closed inbound connections | Before: nearly all in sync after 5 s, stable after 10 and 20 s. After, repeated only with 40 nodes: stable after 2 s |
 | `_cat/recovery` omitted the returned rack on the first call | An idle connection to a machine that lost power fails its next request | Ping open connections when a node's state changes | All 1,829 copies listed |
 | 2 bulks failed in 12 graceful restarts | Idle HTTP connections were closed after 200 ms, while a client was reusing them | 2 s, during which every response closes its connection | 0 in 12. The race is rarer, not impossible |
-| About 100 handoffs whenever 6,000 shards were created | The balancer saw the nodes whose shards started first as overloaded | No primary balancing during creation | 2 and 136 handoffs around later creations |
+| About 100 handoffs whenever 6,000 shards were created | The balancer saw the nodes whose shards started first as overloaded | No primary balancing during creation | 2 on a new cluster; 136 around a creation a minute after the rack returned, cause not examined |
 
 ## Catch-up after a power loss
 
@@ -37,7 +37,7 @@ its byte budget are not the limit. After a restart the machines have under 2% id
 
 In run 2, the 20 nodes with the pause were in sync 9.5 s after listening on average (worst 14.8 s), and the 20 without it
 after 13.1 s (worst 26.4 s). We expected run 3 to meet the target. It did not: 95% of the copies were in sync after 15 s,
-against 94% in run 2, and a tail of about 80 copies remained. The comparison in run 2 was therefore confounded by slow
+as in run 2, and a tail of about 80 copies remained. The comparison in run 2 was therefore confounded by slow
 machines. The pause's own gain is only established as CPU: indexing fell from 6–9% of a core per node to 1–5% on four of
 the five machines. It stays because redundancy matters more than search readiness, and costs up to 20 s of the latter.
 

@@ -26,6 +26,8 @@ The first run differed in 12 of 1,200 queries, 115 of 1,200 aggregations, 51 of 
 - A date histogram inside an empty bucket applies `offset` to `extended_bounds` twice.
 - `terms` with `min_doc_count` 0 lists the `missing` key although every live document has a value. Deleting one of two documents is enough: its
   tombstone has no fields.
+- `search_after` with `track_total_hits: false` omits some documents that lack the sort field (seeds 11 and 13). Sorting the generated documents
+  in a script gave seqstore's hits. The test sends such a request to OpenSearch with counting on.
 - An ascending sort on `date_nanos` with `missing: _first` got no response within 20 s.
 - `range` buckets on a float field use unrounded bounds, and so disagree with a `range` query. seqstore rounds in both.
 

@@ -33,6 +33,7 @@ class OpenSearchDifferentialIT {
     /** Of several ways to match a sloppy phrase, the two systems can highlight different ones. */
     private static final String SLOP_OPTION = ",\"slop\":\\d+";
 
+    private static final String NO_TOTAL_OPTION = ",\"track_total_hits\":false";
     private static final String PARAMETERS = "?typed_keys=true&request_cache=false";
 
     private static OpenSearchServer openSearch;
@@ -189,16 +190,21 @@ class OpenSearchDifferentialIT {
 
     private static String compareResponses(String index, String body) {
         String path = "/" + index + "/_search" + PARAMETERS;
-        JsonResponse expected = openSearch.getClient().post(path, body);
+        // With search_after, OpenSearch omits some documents that lack the sort field, unless it counts the hits.
+        boolean addsTotal = body.contains("search_after") && body.contains(NO_TOTAL_OPTION);
+        JsonResponse expected = openSearch.getClient().post(path, addsTotal ? body.replace(NO_TOTAL_OPTION, "") : body);
         JsonResponse actual = cluster.getClient().post(path, body);
         String difference = expected.isSuccessful() && actual.isSuccessful()
-                ? JsonComparison.findDifference("", selectResults(expected), selectResults(actual))
+                ? JsonComparison.findDifference("", selectResults(expected, addsTotal), selectResults(actual, false))
                 : "expected %.200s but was %.200s".formatted(expected.text(), actual.text());
         return difference == null ? null : index + " " + body + "\n    " + difference;
     }
 
-    private static JsonNode selectResults(JsonResponse response) {
+    private static JsonNode selectResults(JsonResponse response, boolean removesTotal) {
         ObjectNode json = (ObjectNode) response.getJson();
+        if (removesTotal) {
+            json.withObjectProperty("hits").remove("total");
+        }
         // OpenSearch adds an empty "meta" to a filter that it has rewritten.
         while (json.findParent("meta") != null) {
             json.findParent("meta").remove("meta");

@@ -13,6 +13,7 @@ import io.seqstore.common.wire.WireWriter;
  * @param outOfSyncSinceMillis controller time at which the copy left the in-sync set or was assigned; 0 while in sync
  * @param mayHaveMissedWrites the shard was writable at some time since the copy left the in-sync set, or the
  *     copy is new, has failed or is on a replaced disk
+ * @param mayBeEmpty the copy has not been in sync since it was assigned or since its disk was replaced
  */
 public record AssignedCopy(
         long copyId,
@@ -21,46 +22,53 @@ public record AssignedCopy(
         boolean retiring,
         boolean failed,
         long outOfSyncSinceMillis,
-        boolean mayHaveMissedWrites) {
-    /** Returns an assignment with no flag set. */
+        boolean mayHaveMissedWrites, boolean mayBeEmpty) {
+private static final int MISSED_WRITES_FLAG = 1;
+private static final int EMPTY_FLAG = 2;
+
+    /** Returns the assignment of a copy that has never been in sync. */
     public static AssignedCopy of(long copyId, String nodeName) {
-        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false);
+        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false, true);
     }
 
     public AssignedCopy withReplacedCopyId(long newReplacedCopyId) {
         return new AssignedCopy(
-                copyId, nodeName, newReplacedCopyId, retiring, failed, outOfSyncSinceMillis, mayHaveMissedWrites);
+                copyId, nodeName, newReplacedCopyId, retiring, failed, outOfSyncSinceMillis, mayHaveMissedWrites, mayBeEmpty);
     }
 
     public AssignedCopy withRetiring(boolean newRetiring) {
         return new AssignedCopy(
-                copyId, nodeName, replacedCopyId, newRetiring, failed, outOfSyncSinceMillis, mayHaveMissedWrites);
+                copyId, nodeName, replacedCopyId, newRetiring, failed, outOfSyncSinceMillis, mayHaveMissedWrites, mayBeEmpty);
     }
 
     public AssignedCopy withFailed(boolean newFailed) {
         return new AssignedCopy(
-                copyId, nodeName, replacedCopyId, retiring, newFailed, outOfSyncSinceMillis, mayHaveMissedWrites);
+                copyId, nodeName, replacedCopyId, retiring, newFailed, outOfSyncSinceMillis, mayHaveMissedWrites, mayBeEmpty);
     }
 
     public AssignedCopy withSyncState(long newOutOfSyncSinceMillis, boolean newMayHaveMissedWrites) {
         return new AssignedCopy(
-                copyId, nodeName, replacedCopyId, retiring, failed, newOutOfSyncSinceMillis, newMayHaveMissedWrites);
+                copyId, nodeName, replacedCopyId, retiring, failed, newOutOfSyncSinceMillis, newMayHaveMissedWrites, mayBeEmpty);
+    }
+
+    public AssignedCopy withMayBeEmpty(boolean newMayBeEmpty) {
+        return new AssignedCopy(copyId, nodeName, replacedCopyId, retiring, failed, outOfSyncSinceMillis, mayHaveMissedWrites, newMayBeEmpty);
     }
 
     public static AssignedCopy readFrom(WireReader reader) {
-        return new AssignedCopy(
-                reader.readVarLong(),
-                reader.readString().intern(),
-                reader.readVarLong(),
-                reader.readBoolean(),
-                reader.readBoolean(),
-                reader.readVarLong(),
-                reader.readBoolean());
-    }
+long copyId = reader.readVarLong();
+String nodeName = reader.readString().intern();
+long replacedCopyId = reader.readVarLong();
+boolean retiring = reader.readBoolean();
+boolean failed = reader.readBoolean();
+long outOfSyncSinceMillis = reader.readVarLong();
+int flags = reader.readByte();
+return new AssignedCopy(copyId, nodeName, replacedCopyId, retiring, failed, outOfSyncSinceMillis, (flags & MISSED_WRITES_FLAG) != 0, (flags & EMPTY_FLAG) != 0);
+}
 
     public void writeTo(WireWriter writer) {
         writer.writeVarLong(copyId).writeString(nodeName).writeVarLong(replacedCopyId);
         writer.writeBoolean(retiring).writeBoolean(failed);
-        writer.writeVarLong(outOfSyncSinceMillis).writeBoolean(mayHaveMissedWrites);
+        writer.writeVarLong(outOfSyncSinceMillis).writeByte((mayHaveMissedWrites ? MISSED_WRITES_FLAG : 0) | (mayBeEmpty ? EMPTY_FLAG : 0));
     }
 }

@@ -55,6 +55,8 @@ public final class AllocationExplainer {
             return "holds every acknowledged write, and waits to be admitted again or promoted" + nodeState;
         } else if (shard.findInSyncCopy(copy.nodeName()) != null) {
             return "the node returned with an empty or old disk" + nodeState;
+        } else if (copy.mayBeEmpty()) {
+            return "not in sync since it was assigned or its disk was replaced; it may be empty" + nodeState;
         }
         return "out of sync since " + Instant.ofEpochMilli(copy.outOfSyncSinceMillis())
                 + (copy.mayHaveMissedWrites()

@@ -145,9 +145,9 @@ final class CopyPlanner {
         List<AssignedCopy> copies = new ArrayList<>();
         for (AssignedCopy copy : shard.assignedCopies()) {
             long sinceMillis = copy.outOfSyncSinceMillis() == 0 ? Math.max(1, nowMillis) : copy.outOfSyncSinceMillis();
-            copies.add(
-                    shard.findInSyncCopy(copy.nodeName()) != null
-                            ? copy.withSyncState(0, !editor.getMetadata().isCopyPromotable(shard, copy))
+            boolean promotable = editor.getMetadata().isCopyPromotable(shard, copy);
+ copies.add(shard.findInSyncCopy(copy.nodeName()) != null
+                            ? copy.withSyncState(0, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
                             : copy.withFailed(false)
                                     .withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites()));
         }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import io.seqstore.controller.allocation.AllocationExplainer;
 import org.junit.jupiter.api.Test;
 
 class ControllerStateMachineTest {
@@ -167,6 +168,28 @@ class ControllerStateMachineTest {
     }
 
     @Test
+    void explanationTellsAStaleCopyFromOneThatMayBeEmpty() {
+        cluster.setNodeState(NodeState.ABSENT, replicas);
+        cluster.settleShards();
+        cluster.advanceTime(CopyPlanner.UNWRITABLE_DELAY_MILLIS);
+        String rebuildTarget = getAssignedNodes().getLast();
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.restartNode(replicas.getFirst(), "disk", 0);
+        cluster.restartNode(replicas.getLast(), "new-disk", 0);
+
+        assertThat(explainCopy(replicas.getFirst())).startsWith("out of sync since");
+        assertThat(explainCopy(replicas.getLast())).contains("may be empty");
+        assertThat(explainCopy(rebuildTarget)).contains("may be empty");
+
+        cluster.setNodeState(NodeState.ABSENT, List.of(rebuildTarget));
+        cluster.restartNode(primary, "disk", 0);
+        cluster.settleShards();
+        cluster.setNodeState(NodeState.ABSENT, List.of(replicas.getLast()));
+        cluster.settleShards();
+        assertThat(explainCopy(replicas.getLast())).startsWith("out of sync since");
+    }
+
+    @Test
     void removedNodeIsReplacedAtOnce() {
         cluster.setNodeState(NodeState.ABSENT, List.of(primary));
         cluster.settleShards();
@@ -242,6 +265,10 @@ class ControllerStateMachineTest {
 
     private ShardMetadata getShard() {
         return cluster.getMetadata().getShards().iterator().next();
+    }
+
+    private String explainCopy(String nodeName) {
+        return AllocationExplainer.explainCopy(cluster.getMetadata(), getShard(), getShard().findAssignedCopy(nodeName));
     }
 
     private List<String> getAssignedNodes() {

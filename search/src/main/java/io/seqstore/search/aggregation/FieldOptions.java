@@ -44,7 +44,8 @@ record FieldOptions(
         return applyMissing(ValueSource.resolveNumeric(context.getShard(), field, unmappedType, aggregationType));
     }
 
-    private ValueSource applyMissing(ValueSource source) {
+    private ValueSource applyMissing(ValueSource values) {
+        ValueSource source = missing != null && missing.asDouble() % 1 != 0 ? values.widenIntegers() : values;
         ValueFormat format = source.getType().isFloatingPoint() ? ValueFormat.RAW : createFormat(source.getFormat());
         return missing == null ? source : source.withMissing(format.parseValue(missing, source.getNowMillis()));
     }

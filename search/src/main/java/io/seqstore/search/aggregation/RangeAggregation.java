@@ -59,10 +59,17 @@ final class RangeAggregation implements Aggregation {
         return IntStream.range(0, definitions.size())
                 .mapToObj(index -> new Range(
                         index,
-                        format.parseBound(definitions.get(index).from, nowMillis, Double.NEGATIVE_INFINITY),
-                        format.parseBound(definitions.get(index).to, nowMillis, Double.POSITIVE_INFINITY)))
+                        parseBound(format, definitions.get(index).from, Double.NEGATIVE_INFINITY),
+                        parseBound(format, definitions.get(index).to, Double.POSITIVE_INFINITY)))
                 .sorted(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to))
                 .toList();
+    }
+
+    /** In a {@code date_range}, a number is in epoch milliseconds only if the date format has no other meaning for it. */
+    private double parseBound(ValueFormat format, @Nullable JsonNode bound, double defaultValue) {
+        return bound != null && unmappedType == ValueType.DATE && format.acceptsDate(bound.asText())
+                ? format.parseValue(bound, nowMillis).toDouble()
+                : format.parseBound(bound, nowMillis, defaultValue);
     }
 
     @Override

@@ -1,22 +1,16 @@
 package io.seqstore.search.aggregation;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.TermPatterns;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code terms} aggregation. Each shard, and then each node, passes on its first {@code shard_size} buckets. */
@@ -26,8 +20,8 @@ final class TermsAggregation implements Aggregation {
     final BucketOrder order;
     final int shardSize;
     final int minDocumentCount;
-    final @Nullable Predicate<String> include;
-    final @Nullable Predicate<String> exclude;
+    final @Nullable KeyFilter include;
+    final @Nullable KeyFilter exclude;
     private final int size;
 
     TermsAggregation(JsonFields fields, Aggregations children) {
@@ -39,21 +33,10 @@ final class TermsAggregation implements Aggregation {
         int defaultShardSize = Math.max(children.isEmpty() ? 256 : 64, (int) (size * 1.5 + 10));
         this.shardSize = Math.max(size, fields.getInt("shard_size", defaultShardSize, 1));
         this.minDocumentCount = fields.getInt("min_doc_count", 1, 0);
-        this.include = parseKeyFilter(fields, "include");
-        this.exclude = parseKeyFilter(fields, "exclude");
+        this.include = KeyFilter.parse(fields, "include");
+        this.exclude = KeyFilter.parse(fields, "exclude");
         fields.getChoice("show_term_doc_count_error", "false");
         fields.ignoreKeys("collect_mode", "execution_hint", "shard_min_doc_count");
-    }
-
-    private static @Nullable Predicate<String> parseKeyFilter(JsonFields fields, String key) {
-        JsonNode definition = fields.getNode(key);
-        if (definition == null) {
-            return null;
-        }
-        if (definition.isArray()) {
-            return Set.copyOf(fields.getStrings(key))::contains;
-        }
-        return new CharacterRunAutomaton(TermPatterns.compileRegexp(fields.requireString(key), RegExp.ALL, false))::run;
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.TermsEnum;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -27,7 +28,9 @@ final class TermsAggregator extends BucketAggregator {
     private final Column column;
     private final KeyDictionary dictionary;
     private final BitSet excludedKeys = new BitSet();
-    private int checkedKeyCount;
+    private final Predicate<String> include;
+ private final Predicate<String> exclude;
+ private int checkedKeyCount;
     /** The key plus one of each ordinal of the current segment; 0 if not translated yet. */
     private int[] keysByOrdinal = new int[0];
 
@@ -38,7 +41,9 @@ final class TermsAggregator extends BucketAggregator {
         this.aggregation = aggregation;
         this.source = aggregation.options.resolveValues(context);
         this.format = aggregation.options.createFormat(source.getFormat());
-        this.column = new Column(source);
+        this.include = aggregation.include == null ? _ -> true : aggregation.include.createPredicate(format);
+this.exclude = aggregation.exclude == null ? _ -> false : aggregation.exclude.createPredicate(format);
+this.column = new Column(source);
         this.dictionary = new KeyDictionary(context, source.getType());
     }
 
@@ -128,8 +133,7 @@ final class TermsAggregator extends BucketAggregator {
             String text = format.formatValue(dictionary.getValue(key));
             excludedKeys.set(
                     key,
-                    (aggregation.include != null && !aggregation.include.test(text))
-                            || (aggregation.exclude != null && aggregation.exclude.test(text)));
+                    !include.test(text) || exclude.test(text));
         }
         return key;
     }

@@ -64,7 +64,7 @@ public final class Column {
 
     /** Returns the value ranges of the open segment and of its blocks, if they are known. */
     public @Nullable DocValuesSkipper getSkipper() throws IOException {
-        return numbers.length == 1 && reader != null
+        return numbers.length == 1 && reader != null && !needsWidening(0)
                 ? source.variants.getFirst().getSkipper(reader)
                 : null;
     }
@@ -122,7 +122,7 @@ public final class Column {
         for (int variant = 0; variant < numbers.length; variant++) {
             int end = numbers[variant].advanceExact(document) ? index + numbers[variant].docValueCount() : index;
             boolean needsWidening =
-                    numbers.length > 1 && source.variants.get(variant).getKind() == FieldKind.LONG;
+                    needsWidening(variant);
             ensureCapacity(end);
             while (index < end) {
                 long value = numbers[variant].nextValue();
@@ -133,6 +133,10 @@ public final class Column {
             Arrays.sort(values, start, index);
         }
         return index;
+    }
+
+    private boolean needsWidening(int variant) {
+        return source.getType() == ValueType.DOUBLE && source.variants.get(variant).getKind() == FieldKind.LONG;
     }
 
     private void ensureCapacity(int valueCount) {

@@ -141,6 +141,11 @@ public final class ValueFormat {
                 : parseDecimal(bound.asText()).doubleValue();
     }
 
+    /** Returns whether the type is a date whose format accepts {@code text}. */
+    public boolean acceptsDate(String text) {
+        return type.isDate() && dateFormat.tryParse(text, zone, false) != null;
+    }
+
     /** Returns the column value; a date outside the type's range saturates. */
     long parseDate(String text, long nowMillis, boolean roundUp) {
         Instant instant = DateMath.parseDate(text, dateFormat, zone, nowMillis, roundUp);

@@ -82,6 +82,13 @@ public final class ValueSource {
         return missingValue != null ? this : new ValueSource(context, variants, format, value);
     }
 
+    /** Returns a source that reads an integer field as floating-point numbers. Other types are unchanged. */
+    public ValueSource widenIntegers() {
+        return getType() == ValueType.LONG
+                ? new ValueSource(context, variants, new FieldFormat(ValueType.DOUBLE, null), null)
+                : this;
+    }
+
     public ValueType getType() {
         return format.type();
     }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import java.util.Comparator;
+import io.seqstore.search.mapping.ObjectMode;
+import java.util.Arrays;
 import java.util.List;
 
 /** Checks a mapping update against the dynamic fields, which are in the shards and not in the cluster metadata. */
@@ -16,7 +18,7 @@ public final class MappingUpdates {
     public static Mapping applyUpdate(Mapping current, List<FieldMapping> dynamicFields, JsonNode update) {
         Mapping requested = current.merge(update);
         List<FieldMapping> redefinedFields = dynamicFields.stream()
-                .filter(field -> isDefined(requested, field.name()))
+                .filter(field -> isDefined(requested, field.name()) || needsDefinition(requested, field.name()))
                 // The first variant of a path becomes explicit, so the update can select any of them.
                 .sorted(Comparator.comparing(field -> !hasSameType(requested, field)))
                 .toList();
@@ -28,6 +30,13 @@ public final class MappingUpdates {
                 || mapping.isObject(path)
                 || mapping.getAliases().containsKey(path)
                 || mapping.findEnclosingField(path) != null;
+    }
+
+    /** Returns whether {@code path} is indexed only if it is explicit, and is a valid name for an explicit field. */
+    private static boolean needsDefinition(Mapping mapping, String path) {
+        ObjectMode mode = mapping.getObjectMode(path);
+        return (mode == ObjectMode.STATIC || mode == ObjectMode.STRICT)
+                && Arrays.stream(path.split("\\.", -1)).noneMatch(String::isBlank);
     }
 
     private static boolean hasSameType(Mapping mapping, FieldMapping field) {

@@ -31,12 +31,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.time.temporal.TemporalField;
+import java.time.temporal.WeekFields;
 import org.jspecify.annotations.Nullable;
 
 /** An Elasticsearch date format: named formats or java.time patterns, separated by "||". Immutable. */
 public final class DateFormat {
     private static final String MILLISECOND_PATTERN = "uuuu-MM-dd'T'HH:mm:ss.SSSXXX";
-    private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
+    private static final String ZONE_PATTERN = "[XXX][XX][X][VV]";
+ private static final WeekFields WEEK_FIELDS = WeekFields.of(Locale.ENGLISH);
+ private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
     private static final Map<String, String> NAMED_PATTERNS = Map.ofEntries(
             Map.entry("basic_date", "uuuuMMdd"),
             Map.entry("basic_date_time", "uuuuMMdd'T'HHmmss.SSSXX"),
@@ -47,7 +51,8 @@ public final class DateFormat {
             Map.entry("date_hour_minute_second", "uuuu-MM-dd'T'HH:mm:ss"),
             Map.entry("date_hour_minute_second_fraction", "uuuu-MM-dd'T'HH:mm:ss.SSS"),
             Map.entry("date_hour_minute_second_millis", "uuuu-MM-dd'T'HH:mm:ss.SSS"),
-            Map.entry("date_time_no_millis", "uuuu-MM-dd'T'HH:mm:ssXXX"),
+            Map.entry("date_time", MILLISECOND_PATTERN),
+ Map.entry("date_time_no_millis", "uuuu-MM-dd'T'HH:mm:ssXXX"),
             Map.entry("hour", "HH"),
             Map.entry("hour_minute", "HH:mm"),
             Map.entry("hour_minute_second", "HH:mm:ss"),
@@ -147,10 +152,15 @@ public final class DateFormat {
             case "epoch_second" -> new Epoch(0);
             case "date_optional_time", "iso8601", "rfc3339_lenient" ->
                 new Calendar(createIsoParser(strict), compilePattern(MILLISECOND_PATTERN), true);
-            case "date_optional_time_nanos" -> new Calendar(createIsoParser(true), createFractionFormatter(3), true);
-            case "date_time" -> new Calendar(createFractionFormatter(0), compilePattern(MILLISECOND_PATTERN), false);
+            case "date_optional_time_nanos" -> new Calendar(createIsoParser(true), createNanosecondPrinter(), true);
             default -> {
-                DateTimeFormatter formatter = compilePattern(NAMED_PATTERNS.getOrDefault(name, text));
+                String namedPattern = NAMED_PATTERNS.get(name);
+                if (namedPattern != null) {
+                    boolean fixedWidth = strict || name.startsWith("basic_");
+                    yield new Calendar(createNamedParser(namedPattern, fixedWidth), compilePattern(namedPattern), false);
+                }
+                // Elasticsearch 6 marked java.time patterns with the prefix "8".
+                DateTimeFormatter formatter = compilePattern(text.replaceFirst("^8", ""));
                 yield new Calendar(formatter, formatter, false);
             }
         };
@@ -160,10 +170,21 @@ public final class DateFormat {
         return buildFormatter(new DateTimeFormatterBuilder().appendPattern(pattern));
     }
 
-    private static DateTimeFormatter createFractionFormatter(int minimumDigitCount) {
+    /** A named format accepts up to nine fraction digits and each form of an offset, whatever it prints. */
+    private static DateTimeFormatter createNamedParser(String pattern, boolean fixedWidth) {
+        String fields = pattern.replaceAll("\\.SSS|X", "");
+        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder()
+                .appendPattern(fixedWidth ? fields : fields.replaceAll("([MdHms])\\1", "$1"));
+        if (pattern.contains(".SSS")) {
+            builder.appendFraction(NANO_OF_SECOND, 0, 9, true);
+        }
+        return buildFormatter(builder.appendPattern(pattern.endsWith("X") ? ZONE_PATTERN : ""));
+    }
+
+    private static DateTimeFormatter createNanosecondPrinter() {
         return buildFormatter(new DateTimeFormatterBuilder()
                 .appendPattern("uuuu-MM-dd'T'HH:mm:ss")
-                .appendFraction(NANO_OF_SECOND, minimumDigitCount, 9, true)
+                .appendFraction(NANO_OF_SECOND, 3, 9, true)
                 .appendOffsetId());
     }
 
@@ -181,7 +202,7 @@ public final class DateFormat {
                     .appendFraction(NANO_OF_SECOND, 1, 9, false)
                     .optionalEnd();
         }
-        return buildFormatter(builder.optionalEnd().optionalEnd().appendPattern("[XXX][XX][X]"));
+        return buildFormatter(builder.optionalEnd().optionalEnd().appendPattern(ZONE_PATTERN));
     }
 
     private static DateTimeFormatter buildFormatter(DateTimeFormatterBuilder builder) {
@@ -232,15 +253,9 @@ public final class DateFormat {
                 return null;
             }
             TemporalAccessor resolved = parser.parse(text);
-            LocalDate date = resolved.query(TemporalQueries.localDate());
-            if (date == null) {
-                date = LocalDate.of(
-                        getField(resolved, YEAR, getField(resolved, ChronoField.YEAR_OF_ERA, 1970)),
-                        getField(resolved, MONTH_OF_YEAR, 1),
-                        getField(resolved, DAY_OF_MONTH, 1));
-            }
+            LocalDate date = resolveDate(resolved);
             LocalTime time = LocalTime.of(
-                    getField(resolved, HOUR_OF_DAY, roundUp ? 23 : 0),
+                    getField(resolved, HOUR_OF_DAY, getField(resolved, ChronoField.HOUR_OF_AMPM, roundUp ? 23 : 0)),
                     getField(present, MINUTE_OF_HOUR, roundUp ? 59 : 0),
                     getField(present, SECOND_OF_MINUTE, roundUp ? 59 : 0),
                     getField(present, NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
@@ -253,7 +268,26 @@ public final class DateFormat {
             return printer.format(instant.atZone(zone));
         }
 
-        private static int getField(TemporalAccessor fields, ChronoField field, int defaultValue) {
+        /** Completes the fields that java.time leaves unresolved: a year without an era, and a partial date. */
+        private static LocalDate resolveDate(TemporalAccessor fields) {
+            LocalDate date = fields.query(TemporalQueries.localDate());
+            if (date != null) {
+                return date;
+            }
+            int weekBasedYear = getField(fields, WEEK_FIELDS.weekBasedYear(), 1970);
+            int year = getField(fields, YEAR, getField(fields, ChronoField.YEAR_OF_ERA, weekBasedYear));
+            TemporalField week = WEEK_FIELDS.weekOfWeekBasedYear();
+            if (fields.isSupported(ChronoField.DAY_OF_YEAR)) {
+                return LocalDate.ofYearDay(year, getField(fields, ChronoField.DAY_OF_YEAR, 1));
+            } else if (fields.isSupported(week) && !fields.isSupported(DAY_OF_MONTH)) {
+                return LocalDate.of(year, 1, 1)
+                        .with(WEEK_FIELDS.dayOfWeek(), getField(fields, WEEK_FIELDS.dayOfWeek(), 1))
+                        .plusWeeks(fields.getLong(week) - 1);
+            }
+            return LocalDate.of(year, getField(fields, MONTH_OF_YEAR, 1), getField(fields, DAY_OF_MONTH, 1));
+        }
+
+        private static int getField(TemporalAccessor fields, TemporalField field, int defaultValue) {
             return fields.isSupported(field) ? Math.toIntExact(fields.getLong(field)) : defaultValue;
         }
     }

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the mapping of an unmapped value: type detection, then dynamic templates, then Elasticsearch's defaults. */
@@ -25,6 +26,7 @@ public final class DynamicRules {
     private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
     private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
     private static final int MAX_DETECTED_LENGTH = 64;
+    private static final String NAME_PLACEHOLDER = "{name}";
 
     private record Template(
             Predicate<String> valueType, Predicate<String> name, Predicate<String> path, ObjectNode mapping) {}
@@ -83,7 +85,7 @@ public final class DynamicRules {
         String name = path.substring(path.lastIndexOf('.') + 1);
         for (Template template : templates) {
             if (template.valueType.test(valueType.name) && template.name.test(name) && template.path.test(path)) {
-                return FieldMapping.parse(path, createDefinition(valueType).setAll(template.mapping));
+                return FieldMapping.parse(path, createDefinition(valueType).setAll(substituteName(template.mapping, name)));
             }
         }
         ObjectNode definition = createDefinition(valueType);
@@ -95,6 +97,20 @@ public final class DynamicRules {
                     .put("ignore_above", 256);
         }
         return FieldMapping.parse(path, definition);
+    }
+
+    /** Replaces {@code {name}} in copy_to and in the names of multi-fields, where no value can make the mapping invalid. */
+    private static ObjectNode substituteName(ObjectNode mapping, String name) {
+        ObjectNode result = mapping.deepCopy();
+        if (mapping.path("copy_to").toString().contains(NAME_PLACEHOLDER)) {
+            ArrayNode targets = result.putArray("copy_to");
+            Mapping.readStrings(mapping.get("copy_to")).forEach(target -> targets.add(target.replace(NAME_PLACEHOLDER, name)));
+        }
+        if (mapping.get("fields") instanceof ObjectNode multiFields) {
+            ObjectNode renamed = result.putObject("fields");
+            multiFields.forEachEntry((key, value) -> renamed.set(key.replace(NAME_PLACEHOLDER, name), value));
+        }
+        return result;
     }
 
     private static ObjectNode createDefinition(ValueType valueType) {

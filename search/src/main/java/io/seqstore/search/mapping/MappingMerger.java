@@ -92,7 +92,10 @@ enum MappingMerger {
         });
     }
 
-    private static void mergeTemplates(ObjectNode target, JsonNode templates) {
+    private void mergeTemplates(ObjectNode target, JsonNode templates) {
+        if (this == UPDATE) {
+            target.remove("dynamic_templates");
+        }
         Map<String, JsonNode> templatesByName = new LinkedHashMap<>();
         for (JsonNode list : List.of(target.path("dynamic_templates"), templates)) {
             for (JsonNode template : list) {
@@ -124,8 +127,9 @@ enum MappingMerger {
                                 + update.path(key).asText("default") + "]");
             }
         }
-        update.forEachEntry((key, value) -> {
-            if (!key.equals("fields")) {
+        // An omitted parameter returns to its default, whereas an omitted multi-field stays.
+        existing.retain("type", "fields");
+        update.forEachEntry((key, value) -> { if (!key.equals("fields")) {
                 existing.set(key, value.deepCopy());
             }
         });

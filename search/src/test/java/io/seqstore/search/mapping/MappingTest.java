@@ -40,6 +40,23 @@ class MappingTest {
     }
 
     @Test
+    void updateResetsOmittedParametersAndReplacesDynamicTemplates() {
+        Mapping mapping = Mapping.parse(readJson("{'properties':{'a':{'type':'keyword','ignore_above':2,'copy_to':'b'}},"
+                + "'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'keyword'}}}]}"));
+        JsonNode update = readJson("{'properties':{'a':{'type':'keyword'}},'dynamic_templates':[]}");
+        assertThat(mapping.merge(update).toJson()).isEqualTo(update);
+    }
+
+    @Test
+    void substitutesTheFieldNameInADynamicTemplate() {
+        Mapping mapping = Mapping.parse(readJson("{'dynamic_templates':[{'t':{'match':'*','mapping':"
+                + "{'copy_to':'all_{name}','fields':{'{name}_raw':{'type':'keyword'}}}}}]}"));
+        FieldMapping field = mapping.getDynamicRules().createField("a.b", DynamicRules.ValueType.STRING);
+        assertThat(field.getCopyTargets()).containsExactly("all_b");
+        assertThat(field.multiFields()).extracting(FieldMapping::name).containsExactly("a.b.b_raw");
+    }
+
+    @Test
     void resolvesAliasesAndOrdersVariants() {
         Mapping mapping = MAPPING.merge(readJson("{'properties':{'c':{'type':'alias','path':'a.b'}}}"));
         FieldCatalog catalog = new FieldCatalog(mapping, List.of(FieldCatalog.createField("a.b", "long")));
@@ -80,6 +97,16 @@ class MappingTest {
             strict_date_optional_time; 2027-03-04T05; true; 2027-03-04T04:59:59.999999999Z
             strict_date_optional_time; 2027-03-04T05:06:07,5-0130; true; 2027-03-04T06:36:07.500Z
             date_optional_time; 2027-3-4T5:6Z; false; 2027-03-04T05:06:00Z
+            yyyy-DDD; 2027-100; false; 2027-04-09T23:00:00Z
+            YYYY-MM-dd hh:mm; 2027-03-04 05:06; false; 2027-03-04T04:06:00Z
+            YYYY-ww; 2027-10; false; 2027-02-27T23:00:00Z
+            8yyyy-MM-dd; 2027-03-04; false; 2027-03-03T23:00:00Z
+            date; 2027-3-4; false; 2027-03-03T23:00:00Z
+            date_time; 2027-03-04T05:06:07.8+0200; false; 2027-03-04T03:06:07.800Z
+            strict_date_time_no_millis; 2027-03-04T05:06:07+02; false; 2027-03-04T03:06:07Z
+            basic_date_time; 20270304T050607.890+02:00; false; 2027-03-04T03:06:07.890Z
+            date_hour_minute_second_fraction; 2027-03-04T05:06:07.123456; false; 2027-03-04T04:06:07.123456Z
+            strict_date_optional_time; 2027-03-04T05:06:07UTC; false; 2027-03-04T05:06:07Z
             epoch_millis; -1.5; false; 1969-12-31T23:59:59.998500Z
             epoch_second; 1; true; 1970-01-01T00:00:01.999999999Z
             basic_date||dd/MMM/yyyy:HH:mm:ss Z; 04/Mar/2027:05:06:07 +0000; false; 2027-03-04T05:06:07Z

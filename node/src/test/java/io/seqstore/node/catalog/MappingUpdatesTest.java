@@ -1,0 +1,23 @@
+package io.seqstore.node.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Json;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.Mapping;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MappingUpdatesTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"false", "strict"})
+    void keepsExistingFieldsWhenDynamicMappingIsDisabled(String dynamic) {
+        List<FieldMapping> dynamicFields =
+                List.of(FieldCatalog.createField("a.b", "long"), FieldCatalog.createField("c..d", "long"));
+        Mapping updated = MappingUpdates.applyUpdate(
+                Mapping.EMPTY, dynamicFields, Json.MAPPER.createObjectNode().put("dynamic", dynamic));
+        assertThat(updated.getFields()).extracting(FieldMapping::name).containsExactly("a.b");
+    }
+}

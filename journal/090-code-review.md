@@ -1,6 +1,6 @@
 # Review of the code that the simulator does not run
 
-A model that wrote none of the code read the main sources and reproduced 13 defects, now fixed; three lost data and two ended the process.
+A model that wrote none of the code read the main sources and reproduced 13 defects, now fixed; three lost data and two ended the process, and a second review reproduced and fixed ten more.
 
 ## Method
 
@@ -51,7 +51,38 @@ A single controller that has lost a committed Raft entry now keeps all shard fil
 The duplicate detector's 40 highest matches were constructors, options and Lucene adapters. A name count found six unused
 methods, and the imports showed six package cycles.
 
+## Second review
+
+It read `controller.state`, `controller.allocation`, `common.metadata`, `rest.allocation`, `search.mapping`,
+`search.aggregation` and `search.index.format`. Suspicions about search were sent to seqstore and OpenSearch 3.5 as the
+same requests. Each fix has a unit test that failed before it.
+
+| Reproduction | Cause |
+|---|---|
+| `PUT _mapping` with `"dynamic": false` or `"strict"`. Later documents are not found by their existing fields. | Dynamic fields are not in the mapping, so they counted as unmapped. The update now makes them explicit. |
+| Lose the primary during a rebuild. The empty target is "out of sync since" a later time than the stale copies, so it looks like the best one to force, which would overwrite them. | The time was that of its assignment. Copies now record `mayBeEmpty`. |
+| `date_time` with `+0200`, or a `_millis` format with other than three digits: the date is in `_ignored`. | Named formats parsed only what they print. |
+| `yyyy-DDD` gives January 1, `YYYY-MM-dd` gives 1970, and `hh` without `a` gives hour 0. | Fields that java.time leaves unresolved were dropped. |
+| `PUT _mapping` cannot remove `ignore_above` or `copy_to`. | Omitted parameters were kept. |
+| `PUT _mapping` cannot remove or precede a dynamic template. | The list was merged by name, as for index templates. |
+| `{name}` in a dynamic template creates a field named `{name}`. | It was not substituted. |
+| `terms` with `"include": [3]` on a `double` field has no buckets. | `3` was compared with `3.0` as text. |
+| `avg` with `"missing": 0.5` on a `long` field is too low. | The value was truncated. |
+| `date_range` with numeric bounds on an `epoch_second` field counts from 1970. | Numbers were always milliseconds. |
+
+Reading found no path on which drain, rebalancing, a replica count change, node removal, the delayed timeout or a
+watermark unassigns the last good copy: a copy is unassigned only while it is out of sync and a primary is started. It
+found no defect in the segment format.
+
+Differences from OpenSearch that were left:
+
+- A dynamic template that matches objects has no effect, and `{dynamic_type}` in a multi-field gets a 400.
+- The string `"2.5"` in a dynamic `long` field is text, so sums omit it. OpenSearch truncates it to 2.
+- `cardinality` counts -0.0 and 0.0 once.
+- Bounds of a `range` aggregation on `float`, and of a `range` query on `half_float`, are rounded like the values.
+- A forced promotion of a copy that may be empty is not refused, because its node may have its original disk again.
+
 ## Not read
 
-`replication`, `simulator`, `cli`, `client`, `controller.allocation`, `common.metadata`, `search.index.format`, and
-mappings, queries, aggregations and fetch in `search`; in `rest`, the `cat`, `cluster`, `allocation` and `monitoring` packages.
+`simulator`, `cli`, `client`, most of `replication` and of `search.query`, and `search.fetch`; in `rest`, the `cat`,
+`cluster` and `monitoring` packages.

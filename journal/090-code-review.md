@@ -1,6 +1,6 @@
 # Review of the code that the simulator does not run
 
-A model that wrote none of the code read the main sources and reproduced 13 defects, now fixed; three lost data and two ended the process, and a second review reproduced and fixed ten more.
+A model that wrote none of the code read the main sources and reproduced 13 defects, now fixed; three lost data and two ended the process, and a second review reproduced and fixed 11 more.
 
 ## Method
 
@@ -55,11 +55,12 @@ methods, and the imports showed six package cycles.
 
 It read `controller.state`, `controller.allocation`, `common.metadata`, `rest.allocation`, `search.mapping`,
 `search.aggregation` and `search.index.format`. Suspicions about search were sent to seqstore and OpenSearch 3.5 as the
-same requests. Each fix has a unit test that failed before it.
+same requests. Each fix has a test that failed before it.
 
 | Reproduction | Cause |
 |---|---|
 | `PUT _mapping` with `"dynamic": false` or `"strict"`. Later documents are not found by their existing fields. | Dynamic fields are not in the mapping, so they counted as unmapped. The update now makes them explicit. |
+| `FormatFixtureIT`: the 0.1.0 data directory is read as corrupt, and its node never joins. | The fix for the unbounded WAL added a required field to `control` without a new format version. The field is now optional. |
 | Lose the primary during a rebuild. The empty target is "out of sync since" a later time than the stale copies, so it looks like the best one to force, which would overwrite them. | The time was that of its assignment. Copies now record `mayBeEmpty`. |
 | `date_time` with `+0200`, or a `_millis` format with other than three digits: the date is in `_ignored`. | Named formats parsed only what they print. |
 | `yyyy-DDD` gives January 1, `YYYY-MM-dd` gives 1970, and `hh` without `a` gives hour 0. | Fields that java.time leaves unresolved were dropped. |

@@ -22,9 +22,10 @@ public record AssignedCopy(
         boolean retiring,
         boolean failed,
         long outOfSyncSinceMillis,
-        boolean mayHaveMissedWrites, boolean mayBeEmpty) {
-private static final int MISSED_WRITES_FLAG = 1;
-private static final int EMPTY_FLAG = 2;
+        boolean mayHaveMissedWrites,
+        boolean mayBeEmpty) {
+    private static final int MISSED_WRITES_FLAG = 1;
+    private static final int EMPTY_FLAG = 2;
 
     /** Returns the assignment of a copy that has never been in sync. */
     public static AssignedCopy of(long copyId, String nodeName) {
@@ -33,42 +34,87 @@ private static final int EMPTY_FLAG = 2;
 
     public AssignedCopy withReplacedCopyId(long newReplacedCopyId) {
         return new AssignedCopy(
-                copyId, nodeName, newReplacedCopyId, retiring, failed, outOfSyncSinceMillis, mayHaveMissedWrites, mayBeEmpty);
+                copyId,
+                nodeName,
+                newReplacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty);
     }
 
     public AssignedCopy withRetiring(boolean newRetiring) {
         return new AssignedCopy(
-                copyId, nodeName, replacedCopyId, newRetiring, failed, outOfSyncSinceMillis, mayHaveMissedWrites, mayBeEmpty);
+                copyId,
+                nodeName,
+                replacedCopyId,
+                newRetiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty);
     }
 
     public AssignedCopy withFailed(boolean newFailed) {
         return new AssignedCopy(
-                copyId, nodeName, replacedCopyId, retiring, newFailed, outOfSyncSinceMillis, mayHaveMissedWrites, mayBeEmpty);
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                newFailed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty);
     }
 
     public AssignedCopy withSyncState(long newOutOfSyncSinceMillis, boolean newMayHaveMissedWrites) {
         return new AssignedCopy(
-                copyId, nodeName, replacedCopyId, retiring, failed, newOutOfSyncSinceMillis, newMayHaveMissedWrites, mayBeEmpty);
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                newOutOfSyncSinceMillis,
+                newMayHaveMissedWrites,
+                mayBeEmpty);
     }
 
     public AssignedCopy withMayBeEmpty(boolean newMayBeEmpty) {
-        return new AssignedCopy(copyId, nodeName, replacedCopyId, retiring, failed, outOfSyncSinceMillis, mayHaveMissedWrites, newMayBeEmpty);
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                newMayBeEmpty);
     }
 
     public static AssignedCopy readFrom(WireReader reader) {
-long copyId = reader.readVarLong();
-String nodeName = reader.readString().intern();
-long replacedCopyId = reader.readVarLong();
-boolean retiring = reader.readBoolean();
-boolean failed = reader.readBoolean();
-long outOfSyncSinceMillis = reader.readVarLong();
-int flags = reader.readByte();
-return new AssignedCopy(copyId, nodeName, replacedCopyId, retiring, failed, outOfSyncSinceMillis, (flags & MISSED_WRITES_FLAG) != 0, (flags & EMPTY_FLAG) != 0);
-}
+        long copyId = reader.readVarLong();
+        String nodeName = reader.readString().intern();
+        long replacedCopyId = reader.readVarLong();
+        boolean retiring = reader.readBoolean();
+        boolean failed = reader.readBoolean();
+        long outOfSyncSinceMillis = reader.readVarLong();
+        int flags = reader.readByte();
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                (flags & MISSED_WRITES_FLAG) != 0,
+                (flags & EMPTY_FLAG) != 0);
+    }
 
     public void writeTo(WireWriter writer) {
         writer.writeVarLong(copyId).writeString(nodeName).writeVarLong(replacedCopyId);
         writer.writeBoolean(retiring).writeBoolean(failed);
-        writer.writeVarLong(outOfSyncSinceMillis).writeByte((mayHaveMissedWrites ? MISSED_WRITES_FLAG : 0) | (mayBeEmpty ? EMPTY_FLAG : 0));
+        writer.writeVarLong(outOfSyncSinceMillis)
+                .writeByte((mayHaveMissedWrites ? MISSED_WRITES_FLAG : 0) | (mayBeEmpty ? EMPTY_FLAG : 0));
     }
 }

@@ -146,7 +146,8 @@ final class CopyPlanner {
         for (AssignedCopy copy : shard.assignedCopies()) {
             long sinceMillis = copy.outOfSyncSinceMillis() == 0 ? Math.max(1, nowMillis) : copy.outOfSyncSinceMillis();
             boolean promotable = editor.getMetadata().isCopyPromotable(shard, copy);
- copies.add(shard.findInSyncCopy(copy.nodeName()) != null
+            copies.add(
+                    shard.findInSyncCopy(copy.nodeName()) != null
                             ? copy.withSyncState(0, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
                             : copy.withFailed(false)
                                     .withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites()));

@@ -88,7 +88,8 @@ final class NodeRegistry {
             ShardMetadata shard = editor.getMetadata().getShard(shardId);
             AssignedCopy copy = requireNonNull(shard.findAssignedCopy(nodeName)).withFailed(false);
             editor.putShard(shard.withAssignedCopy(
-                    copy.withSyncState(copy.outOfSyncSinceMillis(), diskReplaced || copy.mayHaveMissedWrites()).withMayBeEmpty(diskReplaced || copy.mayBeEmpty())));
+                    copy.withSyncState(copy.outOfSyncSinceMillis(), diskReplaced || copy.mayHaveMissedWrites())
+                            .withMayBeEmpty(diskReplaced || copy.mayBeEmpty())));
         }
     }
 

@@ -9,11 +9,11 @@ import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.AllocationExplainer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import io.seqstore.controller.allocation.AllocationExplainer;
 import org.junit.jupiter.api.Test;
 
 class ControllerStateMachineTest {
@@ -268,7 +268,8 @@ class ControllerStateMachineTest {
     }
 
     private String explainCopy(String nodeName) {
-        return AllocationExplainer.explainCopy(cluster.getMetadata(), getShard(), getShard().findAssignedCopy(nodeName));
+        return AllocationExplainer.explainCopy(
+                cluster.getMetadata(), getShard(), getShard().findAssignedCopy(nodeName));
     }
 
     private List<String> getAssignedNodes() {

@@ -3,9 +3,9 @@ package io.seqstore.node.catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
-import java.util.Comparator;
 import io.seqstore.search.mapping.ObjectMode;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** Checks a mapping update against the dynamic fields, which are in the shards and not in the cluster metadata. */

@@ -27,10 +27,13 @@ interface KeyFilter {
         if (definition.isArray()) {
             Set<String> values = Set.copyOf(fields.getStrings(key));
             return format -> format.getType().isFloatingPoint() || format.getType() == ValueType.IP
-                    ? values.stream().map(value -> normalizeValue(value, format)).collect(Collectors.toSet())::contains
+                    ? values.stream()
+                            .map(value -> normalizeValue(value, format))
+                            .collect(Collectors.toSet())::contains
                     : values::contains;
         }
-        var automaton = new CharacterRunAutomaton(TermPatterns.compileRegexp(fields.requireString(key), RegExp.ALL, false));
+        var automaton =
+                new CharacterRunAutomaton(TermPatterns.compileRegexp(fields.requireString(key), RegExp.ALL, false));
         return _ -> automaton::run;
     }
 

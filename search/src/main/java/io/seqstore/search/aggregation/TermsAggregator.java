@@ -11,10 +11,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.TermsEnum;
-import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -29,8 +29,8 @@ final class TermsAggregator extends BucketAggregator {
     private final KeyDictionary dictionary;
     private final BitSet excludedKeys = new BitSet();
     private final Predicate<String> include;
- private final Predicate<String> exclude;
- private int checkedKeyCount;
+    private final Predicate<String> exclude;
+    private int checkedKeyCount;
     /** The key plus one of each ordinal of the current segment; 0 if not translated yet. */
     private int[] keysByOrdinal = new int[0];
 
@@ -42,8 +42,8 @@ final class TermsAggregator extends BucketAggregator {
         this.source = aggregation.options.resolveValues(context);
         this.format = aggregation.options.createFormat(source.getFormat());
         this.include = aggregation.include == null ? _ -> true : aggregation.include.createPredicate(format);
-this.exclude = aggregation.exclude == null ? _ -> false : aggregation.exclude.createPredicate(format);
-this.column = new Column(source);
+        this.exclude = aggregation.exclude == null ? _ -> false : aggregation.exclude.createPredicate(format);
+        this.column = new Column(source);
         this.dictionary = new KeyDictionary(context, source.getType());
     }
 
@@ -131,9 +131,7 @@ this.column = new Column(source);
         if (key == checkedKeyCount && (aggregation.include != null || aggregation.exclude != null)) {
             checkedKeyCount++;
             String text = format.formatValue(dictionary.getValue(key));
-            excludedKeys.set(
-                    key,
-                    !include.test(text) || exclude.test(text));
+            excludedKeys.set(key, !include.test(text) || exclude.test(text));
         }
         return key;
     }

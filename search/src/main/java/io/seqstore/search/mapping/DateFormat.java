@@ -24,23 +24,23 @@ import java.time.format.ResolverStyle;
 import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQueries;
+import java.time.temporal.WeekFields;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.time.temporal.TemporalField;
-import java.time.temporal.WeekFields;
 import org.jspecify.annotations.Nullable;
 
 /** An Elasticsearch date format: named formats or java.time patterns, separated by "||". Immutable. */
 public final class DateFormat {
     private static final String MILLISECOND_PATTERN = "uuuu-MM-dd'T'HH:mm:ss.SSSXXX";
     private static final String ZONE_PATTERN = "[XXX][XX][X][VV]";
- private static final WeekFields WEEK_FIELDS = WeekFields.of(Locale.ENGLISH);
- private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
+    private static final WeekFields WEEK_FIELDS = WeekFields.of(Locale.ENGLISH);
+    private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
     private static final Map<String, String> NAMED_PATTERNS = Map.ofEntries(
             Map.entry("basic_date", "uuuuMMdd"),
             Map.entry("basic_date_time", "uuuuMMdd'T'HHmmss.SSSXX"),
@@ -52,7 +52,7 @@ public final class DateFormat {
             Map.entry("date_hour_minute_second_fraction", "uuuu-MM-dd'T'HH:mm:ss.SSS"),
             Map.entry("date_hour_minute_second_millis", "uuuu-MM-dd'T'HH:mm:ss.SSS"),
             Map.entry("date_time", MILLISECOND_PATTERN),
- Map.entry("date_time_no_millis", "uuuu-MM-dd'T'HH:mm:ssXXX"),
+            Map.entry("date_time_no_millis", "uuuu-MM-dd'T'HH:mm:ssXXX"),
             Map.entry("hour", "HH"),
             Map.entry("hour_minute", "HH:mm"),
             Map.entry("hour_minute_second", "HH:mm:ss"),
@@ -157,7 +157,8 @@ public final class DateFormat {
                 String namedPattern = NAMED_PATTERNS.get(name);
                 if (namedPattern != null) {
                     boolean fixedWidth = strict || name.startsWith("basic_");
-                    yield new Calendar(createNamedParser(namedPattern, fixedWidth), compilePattern(namedPattern), false);
+                    yield new Calendar(
+                            createNamedParser(namedPattern, fixedWidth), compilePattern(namedPattern), false);
                 }
                 // Elasticsearch 6 marked java.time patterns with the prefix "8".
                 DateTimeFormatter formatter = compilePattern(text.replaceFirst("^8", ""));

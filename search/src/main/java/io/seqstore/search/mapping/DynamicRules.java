@@ -1,6 +1,7 @@
 package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import java.time.ZoneOffset;
@@ -12,7 +13,6 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the mapping of an unmapped value: type detection, then dynamic templates, then Elasticsearch's defaults. */
@@ -85,7 +85,8 @@ public final class DynamicRules {
         String name = path.substring(path.lastIndexOf('.') + 1);
         for (Template template : templates) {
             if (template.valueType.test(valueType.name) && template.name.test(name) && template.path.test(path)) {
-                return FieldMapping.parse(path, createDefinition(valueType).setAll(substituteName(template.mapping, name)));
+                return FieldMapping.parse(
+                        path, createDefinition(valueType).setAll(substituteName(template.mapping, name)));
             }
         }
         ObjectNode definition = createDefinition(valueType);
@@ -104,7 +105,8 @@ public final class DynamicRules {
         ObjectNode result = mapping.deepCopy();
         if (mapping.path("copy_to").toString().contains(NAME_PLACEHOLDER)) {
             ArrayNode targets = result.putArray("copy_to");
-            Mapping.readStrings(mapping.get("copy_to")).forEach(target -> targets.add(target.replace(NAME_PLACEHOLDER, name)));
+            Mapping.readStrings(mapping.get("copy_to"))
+                    .forEach(target -> targets.add(target.replace(NAME_PLACEHOLDER, name)));
         }
         if (mapping.get("fields") instanceof ObjectNode multiFields) {
             ObjectNode renamed = result.putObject("fields");

@@ -129,7 +129,8 @@ enum MappingMerger {
         }
         // An omitted parameter returns to its default, whereas an omitted multi-field stays.
         existing.retain("type", "fields");
-        update.forEachEntry((key, value) -> { if (!key.equals("fields")) {
+        update.forEachEntry((key, value) -> {
+            if (!key.equals("fields")) {
                 existing.set(key, value.deepCopy());
             }
         });

@@ -121,8 +121,7 @@ public final class Column {
         int index = start;
         for (int variant = 0; variant < numbers.length; variant++) {
             int end = numbers[variant].advanceExact(document) ? index + numbers[variant].docValueCount() : index;
-            boolean needsWidening =
-                    needsWidening(variant);
+            boolean needsWidening = needsWidening(variant);
             ensureCapacity(end);
             while (index < end) {
                 long value = numbers[variant].nextValue();
@@ -136,7 +135,8 @@ public final class Column {
     }
 
     private boolean needsWidening(int variant) {
-        return source.getType() == ValueType.DOUBLE && source.variants.get(variant).getKind() == FieldKind.LONG;
+        return source.getType() == ValueType.DOUBLE
+                && source.variants.get(variant).getKind() == FieldKind.LONG;
     }
 
     private void ensureCapacity(int valueCount) {

@@ -12,6 +12,7 @@ import io.seqstore.search.aggregation.RenderContext;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.seqstore.search.mapping.Mapping;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryPhaseTest {
@@ -122,16 +122,24 @@ class QueryPhaseTest {
     @Test
     void parsesAggregationParametersAsValuesOfTheField() throws IOException {
         TestIndex shard = addShard();
-        shard.getHistory().addMapping(Mapping.parse(
-                "{'properties':{'address':{'type':'ip'},'time':{'type':'date','format':'epoch_second'}}}".replace('\'', '"')));
+        shard.getHistory()
+                .addMapping(Mapping.parse(
+                        "{'properties':{'address':{'type':'ip'},'time':{'type':'date','format':'epoch_second'}}}"
+                                .replace('\'', '"')));
         shard.index("a", "{'count':1,'ratio':3.0,'address':'::1','time':1710000000}".replace('\'', '"'));
         shard.index("b", "{'ratio':0.1,'time':1710100000}".replace('\'', '"'));
         addShard("{'count':2}");
 
-        assertThat(runAggregation("null", "{'sum':{'field':'count','missing':0.5}}").get("value").asDouble()).isEqualTo(3.5);
-        assertThat(countBuckets("null", "{'terms':{'field':'ratio','include':[3,0.1],'exclude':[0.1,'text']}}")).containsOnlyKeys("3.0");
-        assertThat(countBuckets("null", "{'terms':{'field':'address','include':['0:0:0:0:0:0:0:1']}}")).containsOnlyKeys("::1");
-        assertThat(countBuckets("null", "{'date_range':{'field':'time','ranges':[{'from':1710050000}]}}")).isEqualTo(Map.of("1710050000-*", 1L));
+        assertThat(runAggregation("null", "{'sum':{'field':'count','missing':0.5}}")
+                        .get("value")
+                        .asDouble())
+                .isEqualTo(3.5);
+        assertThat(countBuckets("null", "{'terms':{'field':'ratio','include':[3,0.1],'exclude':[0.1,'text']}}"))
+                .containsOnlyKeys("3.0");
+        assertThat(countBuckets("null", "{'terms':{'field':'address','include':['0:0:0:0:0:0:0:1']}}"))
+                .containsOnlyKeys("::1");
+        assertThat(countBuckets("null", "{'date_range':{'field':'time','ranges':[{'from':1710050000}]}}"))
+                .isEqualTo(Map.of("1710050000-*", 1L));
     }
 
     /** Segments of many blocks, with late documents and deletes, exercise every way of skipping documents. */

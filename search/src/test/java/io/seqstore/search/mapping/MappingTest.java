@@ -41,8 +41,9 @@ class MappingTest {
 
     @Test
     void updateResetsOmittedParametersAndReplacesDynamicTemplates() {
-        Mapping mapping = Mapping.parse(readJson("{'properties':{'a':{'type':'keyword','ignore_above':2,'copy_to':'b'}},"
-                + "'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'keyword'}}}]}"));
+        Mapping mapping =
+                Mapping.parse(readJson("{'properties':{'a':{'type':'keyword','ignore_above':2,'copy_to':'b'}},"
+                        + "'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'keyword'}}}]}"));
         JsonNode update = readJson("{'properties':{'a':{'type':'keyword'}},'dynamic_templates':[]}");
         assertThat(mapping.merge(update).toJson()).isEqualTo(update);
     }

@@ -45,7 +45,8 @@ final class WalDirectory {
             WireReader reader = FileFormat.WAL_CONTROL.readFile(disk, controlPath);
             format = new WalFormat(reader.readInt());
             firstPosition = reader.readLong();
-            retainedFiles = reader.readList(RetainedFile::readFrom);
+            // The list is an optional trailing field of this format version.
+            retainedFiles = reader.hasRemaining() ? reader.readList(RetainedFile::readFrom) : List.of();
         }
         liveFiles.addAll(files);
         retireFiles();

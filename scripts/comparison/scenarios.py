@@ -62,9 +62,10 @@ class Run:
 
 
 def wait_for_report(bench: subprocess.Popen[str]) -> Report:
+    """Return the report even if it has wrong answers, which OpenSearch gives during a failover."""
     output = bench.communicate()[0]
-    if bench.returncode != 0:
-        raise RuntimeError(f"seqstore bench exited with status {bench.returncode}: {output}")
+    if not output:
+        raise RuntimeError(f"seqstore bench exited with status {bench.returncode} and no report")
     return json.loads(output)
 
 

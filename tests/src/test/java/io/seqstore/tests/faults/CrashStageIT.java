@@ -76,7 +76,7 @@ class CrashStageIT {
             for (String stage : selectVariants(CATCH_UP_STAGES)) {
                 String primary = scenario.findPrimaryNode();
                 scenario.blockOneWay(primary, scenario.getDataNodesExcept(primary));
-                scenario.runWorkload(300);
+                scenario.sendExtraWrites(1_500, 50);
                 scenario.killNodes(primary);
                 scenario.waitForWrites();
                 scenario.healNetwork();

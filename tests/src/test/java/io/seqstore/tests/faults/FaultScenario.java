@@ -128,13 +128,18 @@ final class FaultScenario implements AutoCloseable {
     void assertWritesRefused(long millis) throws IOException {
         logStep("expect no acknowledgment for " + millis + " ms");
         long startNanos = workload.getTimeNanos();
-        for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 250) {
-            workload.sendExtraWrites();
-            runWorkload(250);
-        }
+        sendExtraWrites(millis, 250);
         assertThat(workload.findWriteKindsAcknowledgedSince(startNanos))
                 .as("acknowledged writes")
                 .isEmpty();
+    }
+
+    /** Sends new writes to every node, since the regular clients may all be waiting for responses. */
+    void sendExtraWrites(long durationMillis, long intervalMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += intervalMillis) {
+            workload.sendExtraWrites();
+            runWorkload(intervalMillis);
+        }
     }
 
     /** Sends new reads to a node whose regular clients may all be waiting for responses. */

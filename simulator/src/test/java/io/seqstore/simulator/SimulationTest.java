@@ -24,6 +24,13 @@ class SimulationTest {
         assertThat(Coverage.State.values()).allMatch(state -> coverage.getEventCount(state) > 0);
     }
 
+    /** A power loss drops the WAL's end marker, and a byte of the last frame is flipped after recovery. */
+    @Test
+    void flippedByteAfterPowerLossKeepsEveryInvariant() {
+        Coverage coverage = Simulation.runSeed(20_548_508, null);
+        assertThat(coverage.getEventCount(Coverage.State.FLIPPED_BYTE)).isPositive();
+    }
+
     @Test
     void seedReplaysExactly() {
         for (long seed = 0; seed < 20; seed++) {

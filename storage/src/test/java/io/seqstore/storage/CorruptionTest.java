@@ -71,6 +71,25 @@ class CorruptionTest {
     }
 
     @Test
+    void recoveryRestoresLostEndMarkerSoLaterCorruptionIsDetected() throws IOException {
+        TestStorage test = new TestStorage(2);
+        test.writeStableBatches(8);
+        Path lastFile = test.findFiles(".wal").getLast();
+        long endOffset = test.storage.getDurablePosition()
+                - HexFormat.fromHexDigitsToLong(lastFile.getFileName().toString(), 0, 16);
+        test.disk.openForWrite(lastFile).truncate(endOffset);
+        test.disk.openForWrite(lastFile).sync();
+        test.restartProcess();
+
+        // Each power loss keeps a different subset of the unsynced writes.
+        for (int attempt = 0; attempt < 20; attempt++) {
+            MemoryDisk disk = test.disk.copyAfterPowerLoss(test.random);
+            disk.corruptByte(lastFile, endOffset - 1);
+            assertThat(TestStorage.openStorage(disk).listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+        }
+    }
+
+    @Test
     void corruptRecordFailsOnlyItsCopyWhichCanBeRebuilt() throws IOException {
         TestStorage test = new TestStorage(3);
         ShardId otherShardId = new ShardId(1, 1);

@@ -62,7 +62,19 @@ final class WalRecovery {
                     null, nextPosition, path + " has no valid frame at offset=" + (position - startPosition));
             position = nextPosition;
         }
+        if (sealedEndPosition < 0 && position > startPosition) {
+            restoreEndMarker(position);
+        }
         return position;
+    }
+
+    /** Without a header at {@code endPosition}, the next recovery would discard a corrupt last frame as torn. */
+    private void restoreEndMarker(long endPosition) throws IOException {
+        if (readFrameHeader(endPosition) == WalFormat.INVALID_FRAME) {
+            // replayFrame has synced the last frame, because no header follows it.
+            file.write(endPosition - startPosition, ByteBuffer.wrap(format.encodeFrameHeader(endPosition, 0)));
+            file.sync();
+        }
     }
 
     /** Returns false if the frame is torn. */

@@ -45,8 +45,7 @@ final class WalDirectory {
             WireReader reader = FileFormat.WAL_CONTROL.readFile(disk, controlPath);
             format = new WalFormat(reader.readInt());
             firstPosition = reader.readLong();
-            // The list is an optional trailing field of this format version.
-            retainedFiles = reader.hasRemaining() ? reader.readList(RetainedFile::readFrom) : List.of();
+            retainedFiles = reader.readList(RetainedFile::readFrom);
         }
         liveFiles.addAll(files);
         retireFiles();

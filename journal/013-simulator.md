@@ -1,6 +1,6 @@
 # Deterministic simulator, and the bugs found
 
-The simulator found six bugs, one of which could have lost an acknowledged write, and catches all 28 mutations in its test.
+The simulator found eight bugs, two of which could have lost an acknowledged write, and catches all 28 mutations in its test.
 
 ## Design
 
@@ -24,6 +24,12 @@ Seeds are those of the simulator at the time, and replay differently now.
 | 231 | Received chunks vanished. | A slow fsync from the previous session advanced the checkpoint during the file copy, and storage took the chunks for obsolete. | A new session forgets the announced checkpoint. |
 | 231, by reading its trace | None seen; a possible loss (P1). | That acknowledgment covered a tail which the installation discards. Delivered late, it would have counted for slots the copy no longer held. | Replay after a file copy uses a new session. |
 | 1100166 (6 in 1,008,000) | Received chunks vanished again. | A task of a superseded file copy ran after its successor had begun. | An offer is ignored while such a task runs. |
+| 20548508 (1 in 1,008,000) | A file copy inside the retention window (P5); a possible loss (P1) on an only copy. | A power loss dropped the WAL's end marker. Recovery accepted the last frame but left the marker absent, so a byte flipped later made that frame look torn. The persisted checkpoint fell from 18 to 16 without an error. | Recovery writes and syncs the marker. |
+| 22131736 (1 in 150,000) | A file copy inside the retention window (P5). | A retiring copy released the retention floor on leaving the in-sync set. A higher replica count then cancelled its retirement. | It holds the floor until it is unassigned. |
+
+The marker lengthens the file, so seed 20548508 now flips offset 80 instead of 11, and its pass proves little. With offset
+11 forced, the copy is reported corrupt and the seed passes. The regression test is in `CorruptionTest`, and fails without
+the fix.
 
 Found outside the random seeds: the removal of equally slow copies and the slow detection of slow disks
 ([010](010-replication-core.md)), and, by code review, an out-of-memory exit when a bulk made 2,000 small updates of a
@@ -50,9 +56,12 @@ is listed in `docs/guarantees.md`.
 
 | Seeds | Result |
 |---|---|
-| 1,008,000 from 1,000,000 | 6 failures, all the last bug above |
+| 1,008,000 from 1,000,000 | 6 failures, all the bug of seed 1100166 |
 | From 3,000,000 and from 5,000,000, with byte flips added | Each stopped early, for the first four simulator failures |
-| 1,000,000 from 7,000,000, at commit 203f076, after the last protocol fix | 999,999 passed. Seed 7806233 passes with the corrected check, which draws no random number; the others were not run again. |
+| 1,000,000 from 7,000,000, at commit 203f076 | 999,999 passed. Seed 7806233 passes with the corrected check, which draws no random number; the others were not run again. |
+| 1,008,000 in 96 blocks of 10,500 between 20,000,000 and 21,071,000, at commit 77d33c7 | 1 failure, seed 20548508 |
+| 150,000 from 22,000,000, at commit 3809982, with the end marker fix | 1 failure, seed 22131736 |
+| 140,000 from 23,000,000, with the retiring copy's fix too | All passed, in 92 s on 8 threads |
 
 ## Mutations
 

@@ -31,6 +31,13 @@ class SimulationTest {
         assertThat(coverage.getEventCount(Coverage.State.FLIPPED_BYTE)).isPositive();
     }
 
+    /** A retiring copy leaves the in-sync set, and a higher replica count then cancels its retirement. */
+    @Test
+    void cancelledRetirementKeepsEveryInvariant() {
+        Coverage coverage = Simulation.runSeed(22_131_736, null);
+        assertThat(coverage.getEventCount(Coverage.State.ADMISSION)).isPositive();
+    }
+
     @Test
     void seedReplaysExactly() {
         for (long seed = 0; seed < 20; seed++) {

@@ -151,11 +151,11 @@ final class ReplicationGroup {
         return true;
     }
 
+    /** A retiring copy counts until it is unassigned, because the controller can still cancel its retirement. */
     private boolean isWithinRetention(Peer peer) {
         AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
         long nowMillis = copy.getHost().getPorts().clock().getWallClockMillis();
         return assigned != null
-                && !assigned.retiring()
                 && nowMillis - assigned.outOfSyncSinceMillis()
                         < copy.getIndex().settings().getRetentionPeriodMillis();
     }

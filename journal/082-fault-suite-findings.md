@@ -44,3 +44,18 @@ recur in the local run below.
 Three local nodes with 256 MB heaps took 15,000 new documents and 10,000 overwrites per second for 200 s, through kills of
 one, two and all nodes, pauses of one and two, and an erased disk. No node ran out of memory, `bench` counted no wrong answer,
 the checker found no violation, and all copies had equal digests and counts.
+
+## Repeat after the last speed work
+
+The small-heap run (230 s) and the local suite with every variant passed again. On separate machines, 150 s with three
+power losses on all nodes, one on a single node, partitions, packet loss and a capped disk gave 1,666,603 log documents and
+40,585 register writes without a violation. The capped disk now slowed writes for about 4 s instead of 12.
+
+Repeating the suite, also twice on 2-core machines, exposed these failures. None was a checker violation.
+
+| Test | Cause | State |
+|---|---|---|
+| `CrashStageIT`, once | All clients blocked on other shards, so the cut-off primary had nothing to roll back. | It now sends extra writes. |
+| `MetadataChangeIT` twice, `RackRestartIT` once | The host's disk was over 90% full, so the watermark moved copies or refused new ones. | Both passed, 16 runs of 16, with the watermarks at 100%. |
+| Two start-ups | Those machines' ephemeral ports overlap the tests' range. | Documented |
+| `OverloadIT`, twice on 2 cores | No request got a 429, probably because the clients were limited by CPU. | Open. 96 writers with a 600 ms fsync passed once in six: the client ran out of a 1 GB heap three times, one run did not finish in 135 s, and once primaries changed, which was not diagnosed. Reverted. |

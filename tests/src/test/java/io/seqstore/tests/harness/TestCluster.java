@@ -48,6 +48,9 @@ public final class TestCluster implements AutoCloseable {
         private Builder(int nodeCount) {
             this.nodeCount = nodeCount;
             this.rackCount = nodeCount;
+            // Placement must not depend on how full the host's disk is.
+            settings.put("cluster.disk.low_watermark_percent", "100");
+            settings.put("cluster.disk.high_watermark_percent", "100");
         }
 
         public Builder withRackCount(int count) {

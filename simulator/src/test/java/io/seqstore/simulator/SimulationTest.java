@@ -1,6 +1,7 @@
 package io.seqstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.check.InvariantViolation;
@@ -49,5 +50,10 @@ class SimulationTest {
         List<String> trace = new ArrayList<>();
         Simulation.runSeed(seed, trace::add);
         return trace;
+    }
+
+    @Test
+    void lateAcknowledgmentOfAReplacedCopyDoesNotAdmitItsSuccessor() {
+        assertThatNoException().isThrownBy(() -> Simulation.runSeed(30_082_100, null));
     }
 }

@@ -34,7 +34,11 @@ final class PayloadCodec {
         return switch (tag) {
             case 1 ->
                 new Reconcile(
-                        reader.readVarLong(), reader.readSignedVarLong(), reader.readBoolean(), reader.readString());
+                        reader.readLong(),
+                        reader.readVarLong(),
+                        reader.readSignedVarLong(),
+                        reader.readBoolean(),
+                        reader.readString());
             case 2 ->
                 new Replicate(
                         reader.readEnum(DELIVERIES),
@@ -79,7 +83,10 @@ final class PayloadCodec {
     static void writePayload(Payload payload, WireWriter writer) {
         switch (payload) {
             case Reconcile reconcile -> {
-                writer.writeByte(1).writeVarLong(reconcile.historyId()).writeSignedVarLong(reconcile.maxSeqNo());
+                writer.writeByte(1)
+                        .writeLong(reconcile.copyId())
+                        .writeVarLong(reconcile.historyId())
+                        .writeSignedVarLong(reconcile.maxSeqNo());
                 writer.writeBoolean(reconcile.required()).writeString(reconcile.reason());
             }
             case Replicate replicate -> {

@@ -9,9 +9,11 @@ public sealed interface ToReplica extends Payload {
     /**
      * Opens a session and asks for a {@link ToPrimary.Report}.
      *
+     * @param copyId the only copy that may join the session, so that no late answer of a replaced copy counts
      * @param required whether the copy is in the primary's required set; if not, it may discard corrupt files
      */
-    record Reconcile(long historyId, long maxSeqNo, boolean required, String reason) implements ToReplica {}
+    record Reconcile(long copyId, long historyId, long maxSeqNo, boolean required, String reason)
+            implements ToReplica {}
 
     /**
      * States the primary's whole content for an inclusive range: the operations in {@code keptRanges}, which the replica

@@ -145,7 +145,8 @@ final class PeerSession implements HistoryStream.Target {
             if (snapshotSender != null) {
                 snapshotSender.sendOfferIfDue();
             } else if (resendTimer.tryFire(copy.getNowMillis())) {
-                sendMessage(new ToReplica.Reconcile(log.getHistoryId(), log.getMaxSeqNo(), peer.isRequired(), reason));
+                sendMessage(new ToReplica.Reconcile(
+                        peer.identity.copyId(), log.getHistoryId(), log.getMaxSeqNo(), peer.isRequired(), reason));
             }
             return;
         }

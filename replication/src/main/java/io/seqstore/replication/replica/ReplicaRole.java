@@ -62,7 +62,9 @@ public final class ReplicaRole implements Role {
                 copy.getReads().onBarrierPassed(passed.barrierId(), passed.highestAcknowledgedSeqNo());
             case ToReplica.BarrierDenied denied -> copy.getReads().onBarrierDenied(denied.barrierId());
             case ToReplica payload -> {
-                if (payload instanceof ToReplica.Reconcile request && message.sessionId() > getSessionId()) {
+                if (payload instanceof ToReplica.Reconcile request
+                        && message.sessionId() > getSessionId()
+                        && request.copyId() == copy.getCopyId()) {
                     openSession(new Session(message.sessionId(), senderNode, request));
                 }
                 if (session != null && session.id == message.sessionId()) {

@@ -58,7 +58,7 @@ class ShardMessageTest {
         byte[] bytes = new byte[random.nextInt(20)];
         random.nextBytes(bytes);
         return List.of(
-                new ToReplica.Reconcile(first, checkpoint, random.nextBoolean(), "reason"),
+                new ToReplica.Reconcile(second, first, checkpoint, random.nextBoolean(), "reason"),
                 new ToReplica.Replicate(
                         ToReplica.Delivery.CATCH_UP,
                         checkpoint,

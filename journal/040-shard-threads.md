@@ -53,6 +53,7 @@ With 64 overwriting writers, a replica spent 30% of its CPU on compaction and 16
 ## What remains
 
 With three cores per node and five for the client, PUT reaches 25,900 to 28,600 per second and get 70,400 to 74,400
-(86,100 with 256 connections). That misses the goal of about 100,000. Of a get's 79 µs, socket writes take 22%, waiting
+(86,100 with 256 connections). Side by side on four cores per node, get reached 70,007, 62,611 and 67,691 per second
+against 43,309, 41,103 and 43,675 for OpenSearch, which misses the target of twice its rate. Of a get's 79 µs, socket writes take 22%, waiting
 in `epoll` 10% and cache misses 23%. The four network hops of the barrier limit 64 connections. A lease removes them, and
 was rejected in 012-read-barrier-or-leases.md.

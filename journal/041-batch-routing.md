@@ -31,7 +31,8 @@ had failed, and a single write then returned status 500.
 ## Distance to the roofline
 
 With the default of one search per second, `scripts/compare --scenarios not-indexed` gave 6.67 and 6.74 µs per document,
-and 7.56 in a 12 s run. The target of 6 µs is missed. The profile of the 6.74 run:
+and 7.56 in a 12 s run, all beside other load. Alone on the machine, with an eight-core client, it gave 5.79, 6.27 and
+5.75, so two of three runs met the target of 6 µs. The profile of the 6.74 run:
 
 | Step | µs |
 |---|---|

@@ -1,6 +1,6 @@
 # Deterministic simulator, and the bugs found
 
-The simulator found eight bugs, two of which could have lost an acknowledged write, and catches all 28 mutations in its test.
+The simulator found nine bugs, three of which could have lost an acknowledged write, and catches all 28 mutations in its test.
 
 ## Design
 
@@ -26,6 +26,7 @@ Seeds are those of the simulator at the time, and replay differently now.
 | 1100166 (6 in 1,008,000) | Received chunks vanished again. | A task of a superseded file copy ran after its successor had begun. | An offer is ignored while such a task runs. |
 | 20548508 (1 in 1,008,000) | A file copy inside the retention window (P5); a possible loss (P1) on an only copy. | A power loss dropped the WAL's end marker. Recovery accepted the last frame but left the marker absent, so a byte flipped later made that frame look torn. The persisted checkpoint fell from 18 to 16 without an error. | Recovery writes and syncs the marker. |
 | 22131736 (1 in 150,000) | A file copy inside the retention window (P5). | A retiring copy released the retention floor on leaving the in-sync set. A higher replica count then cancelled its retirement. | It holds the floor until it is unassigned. |
+| 30082100 (1 in 1,000,000) | An empty copy was admitted (P1). | The replica count fell and rose, so a node replaced its copy without restarting. The old copy had joined the session meant for the new one, and its late acknowledgment counted. | `Reconcile` names the copy, and no other joins the session. |
 
 The marker lengthens the file, so seed 20548508 now flips offset 80 instead of 11, and its pass proves little. With offset
 11 forced, the copy is reported corrupt and the seed passes. The regression test is in `CorruptionTest`, and fails without
@@ -62,6 +63,8 @@ is listed in `docs/guarantees.md`.
 | 1,008,000 in 96 blocks of 10,500 between 20,000,000 and 21,071,000, at commit 77d33c7 | 1 failure, seed 20548508 |
 | 150,000 from 22,000,000, at commit 3809982, with the end marker fix | 1 failure, seed 22131736 |
 | 140,000 from 23,000,000, with the retiring copy's fix too | All passed, in 92 s on 8 threads |
+| 1,000,000 from 30,000,000, at commit c8b6c65 | 1 failure, seed 30082100 |
+| 2,000,000 from 40,000,000, with that fix (commit 42a4a32) | All passed |
 
 ## Mutations
 

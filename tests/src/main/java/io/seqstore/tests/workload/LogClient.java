@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Appends log documents as shippers do, and reads them back. Each method returns whether it was answered. */
 final class LogClient {
@@ -17,6 +18,7 @@ final class LogClient {
     private final Progress progress;
     private final String index;
     private final List<Version> sampledVersions = Collections.synchronizedList(new ArrayList<>());
+    private final AtomicLong rejectedBulkCount = new AtomicLong();
 
     LogClient(Recorder recorder, CopyLocations locations, Progress progress) {
         this.recorder = recorder;
@@ -62,6 +64,9 @@ final class LogClient {
         }
         Event.Bulk bulk = new Event.Bulk(exchange.call(), firstValue, outcomes, versions);
         recorder.recordEvent(bulk);
+        if (outcomes.contains(Outcome.REJECTED)) {
+            rejectedBulkCount.incrementAndGet();
+        }
         if (!versions.isEmpty()) {
             sampledVersions.add(versions.get(ThreadLocalRandom.current().nextInt(versions.size())));
         }
@@ -84,6 +89,10 @@ final class LogClient {
                     new Event.LogGet(exchange.call(), expected, Documents.parseGetResult(exchange.body())));
         }
         return answered;
+    }
+
+    long getRejectedBulkCount() {
+        return rejectedBulkCount.get();
     }
 
     /** Returns a value of the latest acknowledged bulk. */

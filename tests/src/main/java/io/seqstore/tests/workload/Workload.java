@@ -142,6 +142,11 @@ public final class Workload implements AutoCloseable {
         return recorder.getTimeNanos();
     }
 
+    /** Returns the number of recorded bulk requests with at least one rejected item. */
+    public long getRejectedBulkCount() {
+        return logs.getRejectedBulkCount();
+    }
+
     public List<String> findWriteKindsAcknowledgedSince(long startNanos) {
         return progress.findKinds(true, startNanos);
     }

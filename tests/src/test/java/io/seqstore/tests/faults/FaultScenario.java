@@ -124,6 +124,10 @@ final class FaultScenario implements AutoCloseable {
         logStep("every shard acknowledges writes");
     }
 
+    long getRejectedBulkCount() {
+        return workload.getRejectedBulkCount();
+    }
+
     /** Fails if a write that is sent from now on is acknowledged within {@code millis}. */
     void assertWritesRefused(long millis) throws IOException {
         logStep("expect no acknowledgment for " + millis + " ms");

@@ -1,6 +1,8 @@
 package io.seqstore.tests.faults;
 
+import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,14 +10,26 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.injection.Fault;
 import io.seqstore.tests.workload.WorkloadOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
+import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
 
 /** Clients that send too much, or documents of any shape. */
 class OverloadIT {
-    /** The slow disks limit capacity, so that the writers exceed it on a machine of any speed. */
+    /** Half of the largest workload bulk, so the budget that these requests leave free is too small for many bulks. */
+    private static final int INCOMPLETE_BULK_BYTES = 2_000_000;
+
+    /**
+     * With enough cores, the writers exceed the capacity of the slow disks. On few cores they are CPU-bound, so a second
+     * phase causes rejections independently of the request rate.
+     */
     @Test
     void rejectsExcessLoadWithoutApplyingItOrRunningOutOfMemory() throws Exception {
         WorkloadOptions options = new WorkloadOptions();
@@ -29,11 +43,53 @@ class OverloadIT {
                 scenario.runWorkload(1_000);
                 scenario.waitForWrites();
             }
+            exhaustInFlightBudget(scenario);
+            scenario.waitForWrites();
             scenario.injectFault(new Fault.None(), scenario.getDataNodesExcept());
 
             assertThat(scenario.checkPromises()).containsKey("log writes rejected");
             assertThat(scenario.getTableRows("node-1", "shards", "primary_term"))
                     .allMatch(row -> row.path("primary_term").asInt() == 1);
+        }
+    }
+
+    /**
+     * Occupies {@code http.max_in_flight_bytes} with incomplete requests until a workload bulk is rejected. Each poll adds
+     * one per node, because a request that the node itself rejects reserves no memory.
+     */
+    private static void exhaustInFlightBudget(FaultScenario scenario) throws IOException {
+        scenario.logStep("exhaust http.max_in_flight_bytes with incomplete bulk requests");
+        long previousCount = scenario.getRejectedBulkCount();
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            waitUntil("a log write is rejected", () -> {
+                for (String name : scenario.cluster.getDataNodeNames()) {
+                    URI nodeUri = URI.create(scenario.cluster.getNode(name).getHttpUrl());
+                    sockets.add(sendIncompleteBulk(nodeUri));
+                }
+                return scenario.getRejectedBulkCount() > previousCount;
+            });
+        } finally {
+            sockets.forEach(IOUtils::closeQuietly);
+        }
+        scenario.logStep("closed " + sockets.size() + " incomplete bulk requests");
+    }
+
+    /** Sends all but the last byte of a bulk request and returns the open socket. */
+    private static Socket sendIncompleteBulk(URI nodeUri) {
+        String headers = "POST /" + FaultScenario.LOGS + "/_bulk HTTP/1.1\r\n"
+                + "Host: " + nodeUri.getAuthority() + "\r\n"
+                + "Content-Type: application/x-ndjson\r\n"
+                + "Content-Length: " + INCOMPLETE_BULK_BYTES + "\r\n\r\n";
+        Socket socket = new Socket();
+        try {
+            socket.connect(new InetSocketAddress(nodeUri.getHost(), nodeUri.getPort()));
+            socket.getOutputStream().write(headers.getBytes(US_ASCII));
+            socket.getOutputStream().write(new byte[INCOMPLETE_BULK_BYTES - 1]);
+            return socket;
+        } catch (IOException exception) {
+            IOUtils.closeQuietly(socket);
+            throw new UncheckedIOException(exception);
         }
     }
 

@@ -1,16 +1,9 @@
 package io.seqstore.common;
 
-import java.io.IOException;
-
 /** A service that only the test classpath provides; see {@link FaultPoints}. */
 public interface FaultInjector {
     /** May block, halt the process or throw an unchecked exception. */
     void onFaultPoint(String name);
-
-    /** May also fail the I/O operation on {@code subject}, usually a path. */
-    default void onIoFaultPoint(String name, Object subject) throws IOException {
-        onFaultPoint(name);
-    }
 
     /** Returns whether the message identified by {@code subject} is silently discarded. */
     default boolean shouldDrop(String name, Object subject) {

@@ -1,6 +1,5 @@
 package io.seqstore.common;
 
-import java.io.IOException;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +16,6 @@ public final class FaultPoints {
     public static void hit(String name) {
         if (INJECTOR != null) {
             INJECTOR.onFaultPoint(name);
-        }
-    }
-
-    public static void hitIo(String name, Object subject) throws IOException {
-        if (INJECTOR != null) {
-            INJECTOR.onIoFaultPoint(name, subject);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.seqstore.storage.io;
 
-import io.seqstore.common.FaultPoints;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -73,7 +72,6 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void syncDirectory(Path directory) throws IOException {
-        FaultPoints.hitIo("disk.fsync", directory);
         try (FileChannel channel = FileChannel.open(directory)) {
             channel.force(true);
         }
@@ -82,7 +80,6 @@ public final class LocalDisk implements Disk {
     private record ChannelFile(Path path, FileChannel channel) implements DiskFile {
         @Override
         public void write(long offset, ByteBuffer source) throws IOException {
-            FaultPoints.hitIo("disk.write", path);
             for (long position = offset; source.hasRemaining(); ) {
                 int byteCount = channel.write(sliceTransfer(source), position);
                 source.position(source.position() + byteCount);
@@ -118,7 +115,6 @@ public final class LocalDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
-            FaultPoints.hitIo("disk.fsync", path);
             channel.force(false);
         }
 

@@ -5,7 +5,7 @@
 #cluster.name: logs
 #node.name: node-1
 
-# Copies of a shard go to distinct racks, and always to distinct hosts.
+# Copies of a shard go to distinct racks and hosts, as far as there are enough.
 #node.rack: rack-1
 
 # Three or five nodes have the controller role. Every node lists them, with their transport ports.

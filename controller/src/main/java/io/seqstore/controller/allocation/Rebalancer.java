@@ -9,7 +9,6 @@ import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.controller.state.Command;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,7 +57,7 @@ public final class Rebalancer {
     private final Predicate<NodeMetadata> isStable;
     private final Map<String, NodeLoad> loads = new HashMap<>();
     private final Set<ShardId> busyShards = new HashSet<>();
-    private final List<Command> commands = new ArrayList<>();
+    private final List<Move> moves = new ArrayList<>();
 
     private Rebalancer(ClusterMetadata metadata, Map<ShardId, Double> writeRates, Predicate<NodeMetadata> isStable) {
         this.metadata = metadata;
@@ -73,17 +72,17 @@ public final class Rebalancer {
     }
 
     /**
-     * Returns the commands of one round.
+     * Returns the moves of one round.
      *
      * @param writeRates operations per second; idle shards may be omitted
      * @param isStable whether a node's state has been unchanged for the rebalance delay
      */
-    public static List<Command> planMoves(
+    public static List<Move> planMoves(
             ClusterMetadata metadata, Map<ShardId, Double> writeRates, Predicate<NodeMetadata> isStable) {
         return new Rebalancer(metadata, writeRates, isStable).planRound();
     }
 
-    private List<Command> planRound() {
+    private List<Move> planRound() {
         metadata.getShards().forEach(this::countShard);
         List<NodeMetadata> nodes = metadata.getNodes().stream()
                 .filter(node -> node.descriptor().hasDataRole())
@@ -112,7 +111,7 @@ public final class Rebalancer {
         if (metadata.getShards().stream().noneMatch(shard -> shard.primaryTerm() == 0)) {
             nodes.forEach(this::balancePrimaries);
         }
-        return commands;
+        return moves;
     }
 
     private void countShard(ShardMetadata shard) {
@@ -189,7 +188,7 @@ public final class Rebalancer {
                             < load.primaryLoad
                                     - Math.max(PRIMARY_LOAD_TOLERANCE * load.primaryLoad, HYSTERESIS * weight))
                     .ifPresent(target -> {
-                        commands.add(new Command.MovePrimary(shard.shardId(), target));
+                        moves.add(new Move(Move.Kind.PRIMARY, shard.shardId(), source.name(), target));
                         load.primaryLoad -= weight;
                         getLoad(target).primaryLoad += weight;
                         getLoad(target).handoffCount++;
@@ -219,7 +218,7 @@ public final class Rebalancer {
                         > computeConflictCost(shard, source, metadata.getNode(bestTarget))) {
             return;
         }
-        commands.add(new Command.MoveCopy(shard.shardId(), source.name(), target));
+        moves.add(new Move(Move.Kind.COPY, shard.shardId(), source.name(), target));
         placement.replaceShard(
                 shard,
                 shard.withAssignedCopy(AssignedCopy.of(

@@ -23,7 +23,8 @@ public final class UsageSampler {
         double elapsedSeconds = (nowNanos - previousNanos) / 1e9;
         Map<ShardId, Double> writeRates = new HashMap<>();
         writeCounts.forEach((shardId, count) -> {
-            long increase = count - previousCounts.getOrDefault(shardId, 0L);
+            // The first count of a new primary covers the shard's whole history.
+            long increase = count - previousCounts.getOrDefault(shardId, count);
             if (increase > 0) {
                 writeRates.put(shardId, increase / elapsedSeconds);
             }

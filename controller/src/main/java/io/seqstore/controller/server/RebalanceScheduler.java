@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.Move;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.state.Command;
@@ -42,9 +43,12 @@ public final class RebalanceScheduler {
         this.rebalanceDelay = rebalanceDelay;
     }
 
-    /** A new leader has not seen the recent faults, so the rebalance delay starts again. */
+    /** A follower sees no usage reports, so those of an earlier term expire, and the rebalance delay starts again. */
     public void recordFollowerRole(long nowMillis) {
         leaderSinceMillis = nowMillis;
+        usageByNode.clear();
+        writeRates.clear();
+        lastFaultMillisByNode.clear();
     }
 
     public void recordUsage(String nodeName, NodeUsage usage) {
@@ -75,6 +79,8 @@ public final class RebalanceScheduler {
         List<Command> commands = new ArrayList<>();
         double smoothing = INTERVAL_MILLIS / 1_000.0 / SMOOTHING_SECONDS;
         writeRates.keySet().removeIf(shardId -> metadata.findIndex(shardId.indexId()) == null);
+        usageByNode.keySet().removeIf(nodeName -> metadata.findNode(nodeName) == null);
+        lastFaultMillisByNode.keySet().removeIf(nodeName -> metadata.findNode(nodeName) == null);
         writeRates.replaceAll((shardId, rate) -> rate * (1 - smoothing));
         for (NodeMetadata node : metadata.getNodes()) {
             NodeUsage usage = usageByNode.get(node.name());
@@ -87,9 +93,18 @@ public final class RebalanceScheduler {
         }
         if (++roundCount % ROUNDS_PER_IDLE_PLAN == 0 || metadata.getVersion() != plannedVersion) {
             plannedVersion = metadata.getVersion();
-            commands.addAll(Rebalancer.planMoves(metadata, writeRates, node -> isStable(node, nowMillis)));
+            commands.addAll(toCommands(Rebalancer.planMoves(metadata, writeRates, node -> isStable(node, nowMillis))));
         }
         return commands;
+    }
+
+    public static List<Command> toCommands(List<Move> moves) {
+        return moves.stream()
+                .<Command>map(move -> switch (move.kind()) {
+                    case COPY -> new Command.MoveCopy(move.shardId(), move.sourceNode(), move.targetNode());
+                    case PRIMARY -> new Command.MovePrimary(move.shardId(), move.targetNode());
+                })
+                .toList();
     }
 
     private boolean isStable(NodeMetadata node, long nowMillis) {

@@ -108,6 +108,15 @@ class AllocationTest {
     }
 
     @Test
+    void ignoresUsageReportsOfAnEarlierLeaderTerm() {
+        RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMinutes(1));
+        scheduler.recordUsage("n1", new NodeUsage(0.95, Map.of()));
+        scheduler.recordFollowerRole(5_000_000);
+        assertThat(scheduler.planRound(createSmallCluster().getMetadata(), 5_001_000))
+                .isEmpty();
+    }
+
+    @Test
     void fillsAddedNodes() {
         ModelCluster cluster = createSmallCluster();
         IntStream.range(0, 4)

@@ -16,6 +16,7 @@ import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.Rebalancer;
+import io.seqstore.controller.server.RebalanceScheduler;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -162,7 +163,8 @@ final class ModelCluster {
     List<Command> rebalanceShards(Map<ShardId, Double> writeRates) {
         List<Command> allCommands = new ArrayList<>();
         for (int round = 0; ; round++) {
-            List<Command> commands = Rebalancer.planMoves(getMetadata(), writeRates, node -> true);
+            List<Command> commands =
+                    RebalanceScheduler.toCommands(Rebalancer.planMoves(getMetadata(), writeRates, node -> true));
             if (commands.isEmpty()) {
                 return allCommands;
             }

@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.Rebalancer;
+import io.seqstore.controller.server.RebalanceScheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -55,7 +56,9 @@ class RandomizedControllerTest {
                         new Command.MovePrimary(shard.shardId(), node)));
             case 6 -> cluster.applyCommand(cluster.createReport(shard, node, false, -1));
             case 7 -> cluster.applyCommand(new Command.SetDraining(node, random.nextInt(4) == 0));
-            case 8 -> cluster.applyCommands(Rebalancer.planMoves(cluster.getMetadata(), Map.of(), ignored -> true));
+            case 8 ->
+                cluster.applyCommands(RebalanceScheduler.toCommands(
+                        Rebalancer.planMoves(cluster.getMetadata(), Map.of(), ignored -> true)));
             default -> cluster.applyNodeResponses(ignored -> random.nextBoolean());
         }
     }

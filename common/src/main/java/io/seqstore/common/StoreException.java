@@ -1,7 +1,5 @@
 package io.seqstore.common;
 
-import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +52,6 @@ public class StoreException extends RuntimeException {
         return failure instanceof StoreException storeException
                 ? storeException
                 : new StoreException(500, "exception", failure.toString(), failure);
-    }
-
-    public static StoreException readFrom(WireReader reader) {
-        return new StoreException(reader.readVarInt(), reader.readString(), reader.readString());
-    }
-
-    public void writeTo(WireWriter writer) {
-        writer.writeVarInt(status).writeString(type).writeString(reason);
     }
 
     public int getStatus() {

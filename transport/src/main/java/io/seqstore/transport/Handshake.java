@@ -23,7 +23,7 @@ record Handshake(String clusterName, String clusterUuid, String nodeName, Endpoi
                 reader.readString(),
                 reader.readString(),
                 reader.readString(),
-                Endpoint.readFrom(reader),
+                reader.readEndpoint(),
                 reader.readEnum(Lane.values()));
     }
 
@@ -33,8 +33,8 @@ record Handshake(String clusterName, String clusterUuid, String nodeName, Endpoi
                 .writeVarInt(WIRE_VERSION)
                 .writeString(clusterName)
                 .writeString(clusterUuid)
-                .writeString(nodeName);
-        endpoint.writeTo(writer);
+                .writeString(nodeName)
+                .writeEndpoint(endpoint);
         return new Frame(Frame.Kind.HANDSHAKE, 0, 0, writer.writeEnum(lane));
     }
 

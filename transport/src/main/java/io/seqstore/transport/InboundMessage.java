@@ -50,9 +50,7 @@ public final class InboundMessage {
 
     /** Fails the sender's future with {@code StoreException.from(failure)}. */
     public void respondWithFailure(Throwable failure) {
-        WireWriter writer = new WireWriter();
-        StoreException.from(failure).writeTo(writer);
-        sendResponse(Frame.Kind.FAILURE, writer);
+        sendResponse(Frame.Kind.FAILURE, new WireWriter().writeException(StoreException.from(failure)));
     }
 
     /** Responds with the outcome of {@code response}. */

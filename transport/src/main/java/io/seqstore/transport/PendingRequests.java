@@ -1,6 +1,5 @@
 package io.seqstore.transport;
 
-import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +22,7 @@ final class PendingRequests {
         if (frame.kind() == Frame.Kind.RESPONSE) {
             response.complete(frame.openPayload());
         } else {
-            response.completeExceptionally(StoreException.readFrom(frame.openPayload()));
+            response.completeExceptionally(frame.openPayload().readException());
         }
     }
 

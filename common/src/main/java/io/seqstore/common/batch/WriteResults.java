@@ -48,7 +48,7 @@ public final class WriteResults {
             Arrays.setAll(values, new PackedColumn(reader, itemCount)::getValue);
         }
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-            results.failures.put(reader.readVarInt(), StoreException.readFrom(reader));
+            results.failures.put(reader.readVarInt(), reader.readException());
         }
         return results;
     }
@@ -59,7 +59,7 @@ public final class WriteResults {
             PackedColumn.writeValues(writer, values, values.length);
         }
         writer.writeVarInt(failures.size());
-        failures.forEach((itemIndex, failure) -> failure.writeTo(writer.writeVarInt(itemIndex)));
+        failures.forEach((itemIndex, failure) -> writer.writeVarInt(itemIndex).writeException(failure));
     }
 
     public void setResult(int itemIndex, WriteOutcome outcome, long seqNo, long term, long version) {

@@ -22,16 +22,15 @@ public record NodeDescriptor(
                 reader.readString().intern(),
                 reader.readString().intern(),
                 reader.readString(),
-                Endpoint.readFrom(reader),
-                Endpoint.readFrom(reader),
+                reader.readEndpoint(),
+                reader.readEndpoint(),
                 reader.readBoolean(),
                 reader.readBoolean());
     }
 
     public void writeTo(WireWriter writer) {
         writer.writeString(name).writeString(rack).writeString(hostId);
-        transportEndpoint.writeTo(writer);
-        httpEndpoint.writeTo(writer);
+        writer.writeEndpoint(transportEndpoint).writeEndpoint(httpEndpoint);
         writer.writeBoolean(hasControllerRole).writeBoolean(hasDataRole);
     }
 }

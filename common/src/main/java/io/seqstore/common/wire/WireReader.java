@@ -3,7 +3,9 @@ package io.seqstore.common.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Endpoint;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -98,6 +100,14 @@ public final class WireReader {
 
     public ShardId readShardId() {
         return new ShardId(readVarLong(), readVarInt());
+    }
+
+    public Endpoint readEndpoint() {
+        return new Endpoint(readString(), readVarInt());
+    }
+
+    public StoreException readException() {
+        return new StoreException(readVarInt(), readString(), readString());
     }
 
     /** Reads a collection whose elements take at least one byte each. */

@@ -2,7 +2,9 @@ package io.seqstore.common.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.seqstore.common.Endpoint;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -94,6 +96,17 @@ public final class WireWriter {
 
     public WireWriter writeShardId(ShardId shardId) {
         return writeVarLong(shardId.indexId()).writeVarInt(shardId.shardNumber());
+    }
+
+    public WireWriter writeEndpoint(Endpoint endpoint) {
+        return writeString(endpoint.host()).writeVarInt(endpoint.port());
+    }
+
+    /** Writes the status, type and reason. The subclass and the cause are not transmitted. */
+    public WireWriter writeException(StoreException exception) {
+        return writeVarInt(exception.getStatus())
+                .writeString(exception.getType())
+                .writeString(exception.getReason());
     }
 
     /** Writes the size, then each element, as in {@code writeCollection(items, Item::writeTo)}. */

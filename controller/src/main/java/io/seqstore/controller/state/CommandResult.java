@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** The outcome of one command. {@code value} is 0 unless the command defines it. A failed command changes nothing. */
 public record CommandResult(long value, @Nullable StoreException failure) {
     public static CommandResult readFrom(WireReader reader) {
-        return new CommandResult(reader.readVarLong(), reader.readBoolean() ? StoreException.readFrom(reader) : null);
+        return new CommandResult(reader.readVarLong(), reader.readBoolean() ? reader.readException() : null);
     }
 
     public void writeTo(WireWriter writer) {
         writer.writeVarLong(value).writeBoolean(failure != null);
         if (failure != null) {
-            failure.writeTo(writer);
+            writer.writeException(failure);
         }
     }
 }

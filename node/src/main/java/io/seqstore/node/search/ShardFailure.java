@@ -9,13 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** Why a shard contributed nothing. */
 record ShardFailure(ShardTarget target, @Nullable String nodeName, StoreException error) {
     static ShardFailure readFrom(WireReader reader) {
-        return new ShardFailure(
-                ShardTarget.readFrom(reader), reader.readOptionalString(), StoreException.readFrom(reader));
+        return new ShardFailure(ShardTarget.readFrom(reader), reader.readOptionalString(), reader.readException());
     }
 
     void writeTo(WireWriter writer) {
         target.writeTo(writer);
-        error.writeTo(writer.writeOptionalString(nodeName));
+        writer.writeOptionalString(nodeName).writeException(error);
     }
 
     boolean isTimeout() {

@@ -21,8 +21,8 @@ public sealed interface AttemptResult {
         int tag = reader.readByte();
         return switch (tag) {
             case 0 -> new Completed(WriteResults.readFrom(reader));
-            case 1 -> new Rejected(StoreException.readFrom(reader));
-            case 2 -> new Uncertain(StoreException.readFrom(reader));
+            case 1 -> new Rejected(reader.readException());
+            case 2 -> new Uncertain(reader.readException());
             default -> throw new CorruptDataException("attempt result has unknown tag=" + tag);
         };
     }
@@ -30,8 +30,8 @@ public sealed interface AttemptResult {
     default void writeTo(WireWriter writer) {
         switch (this) {
             case Completed completed -> completed.results().writeTo(writer.writeByte(0));
-            case Rejected rejected -> rejected.cause().writeTo(writer.writeByte(1));
-            case Uncertain uncertain -> uncertain.cause().writeTo(writer.writeByte(2));
+            case Rejected rejected -> writer.writeByte(1).writeException(rejected.cause());
+            case Uncertain uncertain -> writer.writeByte(2).writeException(uncertain.cause());
         }
     }
 }

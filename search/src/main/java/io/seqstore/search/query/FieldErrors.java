@@ -31,13 +31,13 @@ public final class FieldErrors {
     public void writeTo(WireWriter writer) {
         writer.writeCollection(validUses, (use, output) -> output.writeString(use))
                 .writeVarInt(errorsByUse.size());
-        errorsByUse.forEach((use, error) -> error.writeTo(writer.writeString(use)));
+        errorsByUse.forEach((use, error) -> writer.writeString(use).writeException(error));
     }
 
     public void mergeFrom(WireReader reader) {
         reader.readList(WireReader::readString).forEach(this::recordValidUse);
         for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-            recordError(reader.readString(), StoreException.readFrom(reader));
+            recordError(reader.readString(), reader.readException());
         }
     }
 

@@ -17,6 +17,7 @@ import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.client.ClusterWitness;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
 import io.seqstore.controller.client.NodeNameFile;
@@ -93,7 +94,7 @@ public final class ControllerClient implements AutoCloseable {
                 executor,
                 leaderRequests,
                 ControllerSettings.getControllers(settings, transport),
-                dataDirectory.resolve("cluster.witness"));
+                ClusterWitness.getPath(dataDirectory));
         shardRequests = new ShardRequestBatcher(leaderRequests, executor);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
         usageSampler = new UsageSampler(dataDirectory);

@@ -9,6 +9,7 @@ import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.client.ClusterWitness;
 import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.ControllerMembership;
@@ -52,6 +53,7 @@ public final class ControllerServer implements AutoCloseable {
     private final Transport transport;
     private final String nodeName;
     private final Duration nodeTimeout;
+    private final long witnessedVersion;
     private final RaftNode raft;
     private final CommandQueue commandQueue;
     private final FailureDetector failureDetector;
@@ -63,13 +65,16 @@ public final class ControllerServer implements AutoCloseable {
     private long tickCount;
     private boolean stateChangeInFlight;
 
-    private ControllerServer(Settings settings, Transport transport, int snapshotInterval) {
+    private ControllerServer(Settings settings, Transport transport, int snapshotInterval) throws IOException {
         this.transport = transport;
+        witnessedVersion = ClusterWitness.readFile(ClusterWitness.getPath(settings.get(NodeSettings.PATH_DATA)))
+                .metadataVersion();
         nodeName = settings.get(NodeSettings.NODE_NAME);
         nodeTimeout = settings.get(ControllerSettings.NODE_TIMEOUT);
         var options = new RaftOptions(
                 nodeName,
                 settings.get(NodeSettings.PATH_DATA).resolve("controller"),
+                settings.get(ControllerSettings.PATH_RUNTIME),
                 ControllerSettings.getControllers(settings, transport),
                 settings.get(ControllerSettings.REJOIN_TIMEOUT),
                 snapshotInterval);
@@ -234,19 +239,24 @@ public final class ControllerServer implements AutoCloseable {
         publisher.expirePolls();
         if (leaderTerm > 0) {
             proposeCommands(failureDetector.collectLogPositions());
-        } else if (tickCount % (10L * TICKS_PER_SECOND) == 0
-                && raft.getLeaderTerm() > 0
-                && state.raftIndex() < witnessedIndex) {
+        } else if (tickCount % (10L * TICKS_PER_SECOND) == 0 && raft.getLeaderTerm() > 0 && hasLostEntries()) {
             LOG.error(
-                    "not serving metadata: a node has seen raftIndex={}, but this controller's log ends at {}"
+                    "not serving metadata: a node has seen raftIndex={} and version={}, but this controller has {} and {}"
                             + "; restore path.data/controller",
                     witnessedIndex,
-                    state.raftIndex());
+                    witnessedVersion,
+                    state.raftIndex(),
+                    state.metadata().getVersion());
         }
     }
 
+    /** Each election adds a log entry, so the index alone would eventually hide a sole controller's loss. */
+    private boolean hasLostEntries() {
+        return state.raftIndex() < witnessedIndex || state.metadata().getVersion() < witnessedVersion;
+    }
+
     private void updateLeadership() {
-        long term = state.raftIndex() < witnessedIndex ? 0 : raft.getLeaderTerm();
+        long term = hasLostEntries() ? 0 : raft.getLeaderTerm();
         if (term != leaderTerm) {
             LOG.info(
                     term > 0 ? "controller [{}] leads term {}" : "controller [{}] no longer leads term {}",

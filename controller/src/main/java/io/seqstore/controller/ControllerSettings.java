@@ -6,6 +6,7 @@ import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.transport.Transport;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,9 +15,17 @@ public final class ControllerSettings {
     public static final Setting<Duration> NODE_TIMEOUT =
             new Setting<>("cluster.node_timeout", "1500ms", ControllerSettings::parseNodeTimeout);
 
-    /** How long a restarted controller with an intact disk waits for all other controllers. -1 waits for ever. */
+    /** A directory that outlives the process and is never restored together with {@code path.data}. */
+    public static final Setting<Path> PATH_RUNTIME =
+            new Setting<>("path.runtime", "/dev/shm/seqstore-" + System.getProperty("user.name"), Path::of);
+
+    /**
+     * How long a controller waits for all the others after a reboot, if its directory looks intact. A timeout lets two
+     * rebooted controllers of three resume without an operator. It is off (-1) because a block-level image looks intact
+     * too; set it where no such image is ever restored. See journal/031-controllers-with-old-disks.md.
+     */
     public static final Setting<Duration> REJOIN_TIMEOUT =
-            Setting.ofDuration("cluster.controller_rejoin_timeout", "5s");
+            Setting.ofDuration("cluster.controller_rejoin_timeout", "-1");
 
     /** How long node membership must be unchanged before copies and primaries move for balance. -1 disables it. */
     public static final Setting<Duration> REBALANCE_DELAY = Setting.ofDuration("cluster.rebalance.delay", "60s");
@@ -26,8 +35,8 @@ public final class ControllerSettings {
     public static final Setting<Integer> HIGH_WATERMARK_PERCENT =
             Setting.ofInt("cluster.disk.high_watermark_percent", 90, 0, 100);
 
-    public static final List<Setting<?>> ALL =
-            List.of(NODE_TIMEOUT, REJOIN_TIMEOUT, REBALANCE_DELAY, LOW_WATERMARK_PERCENT, HIGH_WATERMARK_PERCENT);
+    public static final List<Setting<?>> ALL = List.of(
+            NODE_TIMEOUT, PATH_RUNTIME, REJOIN_TIMEOUT, REBALANCE_DELAY, LOW_WATERMARK_PERCENT, HIGH_WATERMARK_PERCENT);
 
     private ControllerSettings() {}
 

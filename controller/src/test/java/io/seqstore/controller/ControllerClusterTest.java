@@ -16,17 +16,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ControllerClusterTest {
+    private static final String RAFT_DIRECTORY = "controller/" + new UUID(0, 1);
+
     @TempDir
     Path directory;
 
@@ -36,7 +42,7 @@ class ControllerClusterTest {
     void startCluster() throws IOException {
         cluster = new EmbeddedControllers(directory, "a", "b", "c");
         putEntry("first", "1");
-        List.of("a", "b", "c").forEach(this::awaitTrusted);
+        List.of("a", "b", "c").forEach(this::awaitCaughtUp);
     }
 
     @AfterEach
@@ -70,13 +76,14 @@ class ControllerClusterTest {
         eraseDisk(followers.getFirst());
         cluster.startMembers(followers.getFirst());
         cluster.awaitRegistrations();
-        awaitTrusted(followers.getFirst());
+        awaitCaughtUp(followers.getFirst());
         cluster.killMembers(followers.getLast());
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(3);
     }
 
     @Test
     void oneIntactDiskOfThreeRestoresTheMetadata() throws IOException {
+        cluster.setRejoinTimeout("500ms");
         String leader = cluster.findLeader();
         List<String> followers = cluster.findFollowers();
         cluster.killMembers("a", "b", "c");
@@ -90,6 +97,7 @@ class ControllerClusterTest {
 
     @Test
     void oldDiskAndLaggingFollowerDoNotFormAQuorum() throws IOException {
+        cluster.setRejoinTimeout("500ms");
         cluster.killMembers("a", "b");
         copyDirectory(directory.resolve("a"), directory.resolve("image"));
         cluster.startMembers("a");
@@ -101,6 +109,47 @@ class ControllerClusterTest {
         assertNoMetadataIsServed();
         cluster.startMembers("c");
         assertThat(putEntry("last", "1").findEntry("test", "only-on-a-and-c")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void blockLevelImageAndLaggingFollowerDoNotFormAQuorum(boolean rebooted) throws IOException {
+        cluster.killMembers("a", "b");
+        copyDirectory(directory.resolve("a"), directory.resolve("image"));
+        cluster.startMembers("a");
+        putEntry("only-on-a-and-c", "1");
+        cluster.killMembers("a", "c");
+        // The marker keeps its inode and change time, as in an image of the file system.
+        Files.move(directory.resolve("a").resolve(RAFT_DIRECTORY), directory.resolve("newer-log"));
+        Files.move(
+                directory.resolve("image").resolve(RAFT_DIRECTORY),
+                directory.resolve("a").resolve(RAFT_DIRECTORY));
+        Files.delete(directory.resolve("a/cluster.witness"));
+        if (rebooted) {
+            eraseRuntimeDirectory("a");
+        }
+        cluster.startMembers("a", "b");
+        assertNoMetadataIsServed();
+        cluster.killMembers("a");
+        cluster.startMembers("a");
+        assertNoMetadataIsServed();
+        cluster.startMembers("c");
+        assertThat(putEntry("last", "1").findEntry("test", "only-on-a-and-c")).isNotNull();
+    }
+
+    @Test
+    void twoOfThreeResumeAfterARestartButNeedTheTimeoutAfterAReboot() throws IOException {
+        cluster.killMembers("a", "b", "c");
+        cluster.startMembers("a", "b");
+        assertThat(putEntry("restarted", "1").getEntries("test")).hasSize(2);
+        cluster.killMembers("a", "b");
+        eraseRuntimeDirectory("a");
+        cluster.startMembers("a", "b");
+        assertNoMetadataIsServed();
+        cluster.killMembers("a");
+        cluster.setRejoinTimeout("500ms");
+        cluster.startMembers("a");
+        assertThat(putEntry("rebooted", "1").getEntries("test")).hasSize(3);
     }
 
     @Test
@@ -116,7 +165,7 @@ class ControllerClusterTest {
         }
         Files.delete(directory.resolve("a/controller/marker"));
         cluster.startMembers("a");
-        awaitTrusted("a");
+        awaitCaughtUp("a");
         cluster.killMembers("b");
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
     }
@@ -135,22 +184,19 @@ class ControllerClusterTest {
                 .isInstanceOf(TimeoutException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"log_inprogress.*", "snapshot.*"})
+    void soleControllerSurvivesACorruptLogOrSnapshot(String fileNamePattern) throws IOException {
+        restartSoleControllerWithCorruptFiles(fileNamePattern);
+        assertThat(putEntry("next", "1").findEntry("test", "last").json()).isEqualTo("marker-text");
+        cluster.killMembers("sole");
+        cluster.startMembers("sole");
+        assertThat(putEntry("final", "1").getEntries("test")).hasSize(3);
+    }
+
     @Test
     void soleControllerDoesNotServeALogThatLostAnEntry() throws IOException {
-        cluster.close();
-        cluster = new EmbeddedControllers(directory, "sole");
-        putEntry("last", "marker-text");
-        Path image = directory.resolve("image");
-        copyDirectory(directory.resolve("sole"), image);
-        cluster.killMembers("sole");
-        eraseDisk("sole");
-        try (Stream<Path> paths = Files.walk(Files.move(image, directory.resolve("sole")))) {
-            Path log = paths.filter(path -> path.getFileName().toString().startsWith("log_inprogress"))
-                    .findAny()
-                    .orElseThrow();
-            Files.writeString(log, Files.readString(log, ISO_8859_1).replace("marker-text", "marker-teXt"), ISO_8859_1);
-        }
-        cluster.startMembers("sole");
+        restartSoleControllerWithCorruptFiles("log_inprogress.*|snapshot.*");
         assertNoMetadataIsServed();
     }
 
@@ -169,7 +215,7 @@ class ControllerClusterTest {
                 .changeVoters(cluster.getAddress("d"), "a")
                 .join();
         assertThat(membership.voters()).extracting(ControllerAddress::name).containsExactly("b", "c", "d");
-        awaitTrusted("d");
+        awaitCaughtUp("d");
         cluster.killMembers("b");
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
     }
@@ -199,11 +245,40 @@ class ControllerClusterTest {
         Files.move(directory.resolve(name), directory.resolve("erased-" + name));
     }
 
-    private void awaitTrusted(String name) {
+    private void eraseRuntimeDirectory(String name) throws IOException {
+        Files.move(directory.resolve("runtime-" + name), directory.resolve("erased-runtime-" + name));
+    }
+
+    private void restartSoleControllerWithCorruptFiles(String fileNamePattern) throws IOException {
+        cluster.close();
+        cluster = new EmbeddedControllers(directory, "sole");
+        putEntry("last", "marker-text");
+        Path image = directory.resolve("image");
+        copyDirectory(directory.resolve("sole"), image);
+        cluster.killMembers("sole");
+        eraseDisk("sole");
+        try (Stream<Path> paths = Files.walk(Files.move(image, directory.resolve("sole")))) {
+            for (Path file : paths.filter(path -> path.getFileName().toString().matches(fileNamePattern))
+                    .toList()) {
+                Files.writeString(
+                        file, Files.readString(file, ISO_8859_1).replace("marker-text", "marker-teXt"), ISO_8859_1);
+            }
+        }
+        cluster.startMembers("sole");
+    }
+
+    /** A controller writes its progress record once it has caught up. */
+    private void awaitCaughtUp(String name) {
+        Path runtimeDirectory = directory.resolve("runtime-" + name);
         Path marker = directory.resolve(name).resolve("controller/marker");
-        for (int attempt = 0; attempt < 3_000 && !Files.exists(marker); attempt++) {
-            java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+        for (int attempt = 0; attempt < 3_000 && !(Files.exists(marker) && hasFiles(runtimeDirectory)); attempt++) {
+            LockSupport.parkNanos(10_000_000);
         }
         assertThat(marker).exists();
+        assertThat(runtimeDirectory).isNotEmptyDirectory();
+    }
+
+    private static boolean hasFiles(Path directory) {
+        return Objects.requireNonNullElse(directory.toFile().list(), new String[0]).length > 0;
     }
 }

@@ -31,6 +31,7 @@ final class EmbeddedControllers implements AutoCloseable {
     private final Map<String, ControllerAddress> addresses = new TreeMap<>();
     private final Map<String, Member> members = new TreeMap<>();
     private final String initialVoters;
+    private String rejoinTimeout;
 
     EmbeddedControllers(Path directory, String... voterNames) throws IOException {
         this.directory = directory;
@@ -44,6 +45,10 @@ final class EmbeddedControllers implements AutoCloseable {
     ControllerAddress getAddress(String name) {
         return addresses.computeIfAbsent(
                 name, ignored -> new ControllerAddress(name, new Endpoint("127.0.0.1", findFreePort())));
+    }
+
+    void setRejoinTimeout(String timeout) {
+        rejoinTimeout = timeout;
     }
 
     ControllerClient getClient(String name) {
@@ -65,18 +70,15 @@ final class EmbeddedControllers implements AutoCloseable {
 
     void startMembers(String... names) throws IOException {
         for (String name : names) {
-            Settings settings = new Settings(Map.of(
-                            "node.name",
-                            name,
-                            "node.processors",
-                            "1",
-                            "cluster.controllers",
-                            initialVoters,
-                            "cluster.controller_rejoin_timeout",
-                            "500ms"))
+            Settings settings = new Settings(
+                            Map.of("node.name", name, "node.processors", "1", "cluster.controllers", initialVoters))
+                    .withValue("path.runtime", directory.resolve("runtime-" + name))
                     .withValue("cluster.name", directory.getFileName())
                     .withValue("path.data", directory.resolve(name))
                     .withValue("transport.port", getAddress(name).endpoint().port());
+            if (rejoinTimeout != null) {
+                settings = settings.withValue("cluster.controller_rejoin_timeout", rejoinTimeout);
+            }
             Transport transport = Transport.start(settings, null);
             ControllerServer server = ControllerServer.start(settings, transport, SNAPSHOT_INTERVAL);
             ControllerClient client = ControllerClient.start(settings, transport);

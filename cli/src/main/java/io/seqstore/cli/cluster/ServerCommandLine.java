@@ -46,6 +46,7 @@ final class ServerCommandLine {
         settings.put("node.rack", node.rack());
         settings.put("node.host_id", node.name());
         settings.put("path.data", node.getDataDirectory().toString());
+        settings.put("path.runtime", node.directory().resolve("runtime").toString());
         settings.put("http.port", Integer.toString(node.httpPort()));
         settings.put("transport.port", Integer.toString(node.transportPort()));
         if (nodes.size() > 1) {

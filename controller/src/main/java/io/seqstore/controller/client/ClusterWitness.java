@@ -14,6 +14,10 @@ public record ClusterWitness(String clusterUuid, long metadataVersion, long raft
     private static final Logger LOG = LoggerFactory.getLogger(ClusterWitness.class);
     private static final ClusterWitness NONE = new ClusterWitness("", 0, -1);
 
+    public static Path getPath(Path dataDirectory) {
+        return dataDirectory.resolve("cluster.witness");
+    }
+
     public static ClusterWitness readFile(Path path) throws IOException {
         if (!Files.exists(path)) {
             return NONE;

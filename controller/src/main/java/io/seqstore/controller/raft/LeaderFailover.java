@@ -45,7 +45,7 @@ final class LeaderFailover {
     VoterStatus getStatus() {
         long term = member.getInfo().getCurrentTerm();
         return new VoterStatus(
-                term, member.getLastEntry(), member.getGate().isTrusted(), term == disconnectedLeaderTerm);
+                term, member.getLastEntry(), member.getGate().getDirectoryState(), term == disconnectedLeaderTerm);
     }
 
     void handleLeaderMessage() {

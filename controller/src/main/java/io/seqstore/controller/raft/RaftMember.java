@@ -5,6 +5,7 @@ import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -50,7 +51,8 @@ final class RaftMember implements AutoCloseable {
     private final Map<String, Endpoint> knownEndpoints = new ConcurrentHashMap<>();
     private final AtomicLong termToEnd = new AtomicLong(-1);
     private final LongSupplier witnessedIndex;
-    private final RejoinGate gate;
+    private final RejoinGate gate = new RejoinGate();
+    private final ProgressRecord progressRecord;
     private final RatisStateMachine stateMachine;
     private final TransportRpc rpc;
     private final LeaderFailover failover;
@@ -67,8 +69,8 @@ final class RaftMember implements AutoCloseable {
         this.options = options;
         this.witnessedIndex = witnessedIndex;
         peerId = RaftPeerId.valueOf(options.nodeName());
-        gate = new RejoinGate(new DirectoryFingerprint(options.directory()).isIntact());
-        stateMachine = new RatisStateMachine(listener);
+        progressRecord = new ProgressRecord(options);
+        stateMachine = new RatisStateMachine(listener, this);
         rpc = new TransportRpc(transport, this);
         failover = new LeaderFailover(options.nodeName(), this, transport);
         List<RaftPeer> peers = registerPeers(options.initialVoters());
@@ -86,6 +88,7 @@ final class RaftMember implements AutoCloseable {
         try {
             division = server.getDivision(GROUP_ID);
             server.start();
+            verifyDirectory();
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
@@ -125,8 +128,51 @@ final class RaftMember implements AutoCloseable {
     }
 
     TermIndex getLastEntry() {
-        TermIndex logEntry =
-                Objects.requireNonNullElse(division.getRaftLog().getLastEntryTermIndex(), VoterStatus.NO_ENTRY);
+        return selectLaterOfSnapshotAnd(division.getRaftLog().getLastEntryTermIndex());
+    }
+
+    /** Must precede each Raft message and each published state. */
+    void recordProgress() {
+        if (gate.getDirectoryState() == DirectoryState.CURRENT && !isSoleVoter()) {
+            synchronized (progressRecord) {
+                progressRecord.recordProgress(
+                        getInfo().getCurrentTerm(),
+                        selectLaterOfSnapshotAnd(division.getRaftLog().getTermIndex(getFlushIndex())));
+            }
+        }
+    }
+
+    /** Returns whether the log was truncated to before the snapshot. Ratis cannot append to such a log. */
+    boolean isLogBehindSnapshot() {
+        TermIndex logEntry = division.getRaftLog().getLastEntryTermIndex();
+        long logEndIndex = logEntry == null ? getLogStartIndex() - 1 : logEntry.getIndex();
+        return getLogStartIndex() >= 0 && logEndIndex < stateMachine.getSnapshotIndex();
+    }
+
+    Path getLogDirectory() {
+        return division.getRaftStorage().getStorageDir().getCurrentDir().toPath();
+    }
+
+    boolean isSoleVoter() {
+        return division.getRaftConf().getAllPeers().size() == 1;
+    }
+
+    private void verifyDirectory() throws IOException {
+        DirectoryFingerprint fingerprint = new DirectoryFingerprint(options.directory());
+        long term = getInfo().getCurrentTerm();
+        boolean intact = fingerprint.isIntact();
+        DirectoryState state = intact ? progressRecord.verifyProgress(term, getLastEntry()) : DirectoryState.REPLACED;
+        if (state == DirectoryState.REPLACED) {
+            if (intact) {
+                fingerprint.invalidateFingerprint();
+            }
+            progressRecord.deleteRecord();
+        }
+        gate.initializeDirectory(state, term);
+    }
+
+    private TermIndex selectLaterOfSnapshotAnd(@Nullable TermIndex entry) {
+        TermIndex logEntry = Objects.requireNonNullElse(entry, VoterStatus.NO_ENTRY);
         SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
         return snapshot != null && snapshot.getIndex() > logEntry.getIndex() ? snapshot.getTermIndex() : logEntry;
     }

@@ -124,7 +124,9 @@ public final class RaftNode implements AutoCloseable {
         CompletableFuture<Long> confirmed =
                 otherVoters.isEmpty() ? CompletableFuture.completedFuture(term) : new CompletableFuture<>();
         VoterStatus.requestAll(transport, otherVoters, (voterName, status) -> {
-                    if (status.term() == term && status.trusted() && missingCount.decrementAndGet() == 0) {
+                    if (status.term() == term
+                            && status.directoryState() == DirectoryState.CURRENT
+                            && missingCount.decrementAndGet() == 0) {
                         confirmed.complete(term);
                     }
                 })
@@ -203,23 +205,27 @@ public final class RaftNode implements AutoCloseable {
                             && !options.rejoinTimeout().isNegative();
             if (!gate.tryOpen(names, timedOut) && tickCount % TICKS_PER_WARNING == 0) {
                 LOG.warn(
-                        "this controller's directory may be empty or old, so it does not vote until it has heard from {}",
+                        "this controller's directory may be empty or old, so it does not vote until it has heard from {}"
+                                + "; start a lost controller with an empty path.data, or see cluster.controller_rejoin_timeout",
                         otherVoters);
             }
             VoterStatus.requestAll(transport, otherVoters, (voterName, status) -> {
                 gate.recordStatus(voterName, status);
                 gate.tryOpen(names, false);
             });
-        } else if (!gate.isTrusted()
+        } else if (gate.getDirectoryState() != DirectoryState.CURRENT
                 && gate.isCaughtUp(current.getInfo().getCurrentTerm(), current.getLastEntry())
                 && current.getInfo().getLastAppliedIndex()
                         >= current.getLastEntry().getIndex()) {
-            fingerprint.recordFingerprint();
-            gate.markTrusted();
+            if (gate.getDirectoryState() == DirectoryState.REPLACED) {
+                fingerprint.recordFingerprint();
+            }
+            gate.markCurrent();
+            current.recordProgress();
         }
     }
 
-    /** Falls back to the readable prefix of the log, then to an empty directory. Both make the controller untrusted. */
+    /** Falls back to the readable prefix of the log, then to an empty directory. Both count as a replaced directory. */
     private RaftMember openMember() throws IOException {
         try {
             return createMember(false);
@@ -257,12 +263,23 @@ public final class RaftNode implements AutoCloseable {
     }
 
     private RaftMember createMember(boolean truncateCorruptLog) throws IOException {
-        return new RaftMember(
+        RaftMember created = new RaftMember(
                 options,
                 transport,
                 listener,
                 witnessedIndex::get,
                 options.createProperties(electionBackoff.getMultiplier(), truncateCorruptLog));
+        if (!created.isLogBehindSnapshot()) {
+            return created;
+        }
+        Path logDirectory = created.getLogDirectory();
+        created.close();
+        try (var segments = Files.newDirectoryStream(logDirectory, "log_*")) {
+            for (Path segment : segments) {
+                Files.delete(segment);
+            }
+        }
+        return createMember(truncateCorruptLog);
     }
 
     private void closeMember() {
@@ -275,14 +292,13 @@ public final class RaftNode implements AutoCloseable {
 
     private WireWriter handleRaftRequest(InboundMessage message) {
         try {
-
-            return new WireWriter()
-                    .writeByteArray(getMember()
-                            .getRpc()
-                            .handleRequest(
-                                    message.getMessageType(),
-                                    message.getPayload().readByteArray())
-                            .toByteArray());
+            RaftMember current = getMember();
+            byte[] reply = current.getRpc()
+                    .handleRequest(
+                            message.getMessageType(), message.getPayload().readByteArray())
+                    .toByteArray();
+            current.recordProgress();
+            return new WireWriter().writeByteArray(reply);
         } catch (IOException e) {
             throw createUnavailableError(e.toString());
         }

@@ -14,6 +14,7 @@ import org.apache.ratis.util.TimeDuration;
 /**
  * The configuration of one controller's Raft server.
  *
+ * @param runtimeDirectory holds the {@link ProgressRecord}
  * @param initialVoters the voters until the log names others. Their addresses always override those in the log.
  * @param rejoinTimeout see {@link RejoinGate}; negative for no timeout
  * @param snapshotInterval the number of log entries between snapshots
@@ -21,11 +22,13 @@ import org.apache.ratis.util.TimeDuration;
 public record RaftOptions(
         String nodeName,
         Path directory,
+        Path runtimeDirectory,
         List<ControllerAddress> initialVoters,
         Duration rejoinTimeout,
         int snapshotInterval) {
     public static final int MAX_ENTRY_BYTES = 4 << 20;
     public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
+    static final int RETAINED_SNAPSHOT_COUNT = 2;
 
     RaftProperties createProperties(int electionTimeoutMultiplier, boolean truncateCorruptLog) {
         RaftProperties properties = new RaftProperties();
@@ -53,7 +56,7 @@ public record RaftOptions(
         RaftServerConfigKeys.Log.setPurgeGap(properties, snapshotInterval / 2);
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
         RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotInterval);
-        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, RETAINED_SNAPSHOT_COUNT);
         if (truncateCorruptLog) {
             RaftServerConfigKeys.Log.setCorruptionPolicy(
                     properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);

@@ -1,5 +1,6 @@
 package io.seqstore.controller.raft;
 
+import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -9,6 +10,9 @@ import io.seqstore.controller.state.CommandResult;
 import io.seqstore.controller.state.ControllerStateMachine;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -17,6 +21,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -34,11 +39,18 @@ import org.jspecify.annotations.Nullable;
 final class RatisStateMachine extends BaseStateMachine {
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final RaftNode.Listener listener;
+    private final RaftMember member;
     private ControllerStateMachine state = new ControllerStateMachine();
     private volatile boolean logFailed;
 
-    RatisStateMachine(RaftNode.Listener listener) {
+    RatisStateMachine(RaftNode.Listener listener, RaftMember member) {
+        this.member = member;
         this.listener = listener;
+    }
+
+    long getSnapshotIndex() {
+        SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+        return snapshot == null ? -1 : snapshot.getIndex();
     }
 
     boolean hasLogFailed() {
@@ -77,6 +89,9 @@ final class RatisStateMachine extends BaseStateMachine {
         ControllerStateMachine.Outcome outcome =
                 state.applyCommands(reader.readLong(), reader.readList(Command::readFrom));
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        if (outcome.delta() != null && member.isSoleVoter() && member.getInfo().isLeaderReady()) {
+            writeRedundantSnapshot();
+        }
         publishState(entry.getIndex(), outcome.delta());
         WireWriter reply = new WireWriter()
                 .writeVarLong(state.getMetadata().getVersion())
@@ -115,17 +130,39 @@ final class RatisStateMachine extends BaseStateMachine {
         return Message.valueOf(ByteString.copyFrom(writer.getBuffer(), 0, writer.getLength()));
     }
 
+    /** A sole controller's log has no replica, so a snapshot of each change is its second copy. */
+    private void writeRedundantSnapshot() {
+        try {
+            takeSnapshot();
+            storage.cleanupOldSnapshots(new SnapshotRetentionPolicy() {
+                @Override
+                public int getNumSnapshotsRetained() {
+                    return RaftOptions.RETAINED_SNAPSHOT_COUNT;
+                }
+            });
+        } catch (IOException e) {
+            LOG.warn("cannot write a metadata snapshot: {}", e.toString());
+        }
+    }
+
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot != null) {
-            state = ControllerStateMachine.readSnapshot(
-                    StateFile.readFile(snapshot.getFile().getPath()));
+            Path path = snapshot.getFile().getPath();
+            try {
+                state = ControllerStateMachine.readSnapshot(StateFile.readFile(path));
+            } catch (CorruptDataException e) {
+                // The next attempt to open the directory starts from the previous snapshot and the log.
+                Files.move(path, path.resolveSibling("corrupt-snapshot"), StandardCopyOption.REPLACE_EXISTING);
+                throw e;
+            }
             setLastAppliedTermIndex(snapshot.getTermIndex());
             publishState(snapshot.getIndex(), null);
         }
     }
 
     private void publishState(long raftIndex, @Nullable MetadataDelta delta) {
+        member.recordProgress();
         listener.onStateApplied(new AppliedState(
                 raftIndex, state.getMetadata(), delta, state.getTimeMillis(), state.computeNextDeadlineMillis()));
     }

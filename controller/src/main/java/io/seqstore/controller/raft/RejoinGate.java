@@ -10,20 +10,22 @@ import org.apache.ratis.server.protocol.TermIndex;
  * Keeps a controller that may have lost votes or log entries from breaking Raft's assumptions.
  *
  * <p>After a start, the controller takes no part in Raft until it knows the status of all other voters, or more than
- * half of them report as trusted. Whatever it promised before is known to one of those. It then accepts no
+ * half of them report a directory that was not replaced. Whatever it promised before is known to one of those. It then accepts no
  * leader of a lower term than they had, and supports only candidates, itself included, with a higher term and a log as
- * advanced as theirs. A controller whose directory shows no sign of replacement stops waiting after a timeout, so that a
- * bare majority can restart the cluster. Thread-safe.
+ * advanced as theirs. A controller whose {@link ProgressRecord} proves its directory current does not wait. Thread-safe.
  */
 final class RejoinGate {
     private final Map<String, VoterStatus> statuses = new HashMap<>();
     private boolean open;
-    private boolean trusted;
+    private DirectoryState directoryState = DirectoryState.REPLACED;
     private long minimumTerm;
     private TermIndex minimumEntry = VoterStatus.NO_ENTRY;
 
-    RejoinGate(boolean directoryIntact) {
-        trusted = directoryIntact;
+    /** Records the directory as it was opened. A vote in its own {@code term} may be lost, so none is cast in it. */
+    synchronized void initializeDirectory(DirectoryState state, long term) {
+        directoryState = state;
+        minimumTerm = term;
+        open = state == DirectoryState.CURRENT;
     }
 
     synchronized void recordStatus(String voterName, VoterStatus status) {
@@ -35,12 +37,13 @@ final class RejoinGate {
 
     /** Opens the gate if the reports suffice, and returns whether it is open. */
     synchronized boolean tryOpen(Set<String> otherVoters, boolean timedOut) {
-        long trustedCount =
-                statuses.values().stream().filter(VoterStatus::trusted).count();
+        long intactCount = statuses.values().stream()
+                .filter(status -> status.directoryState() != DirectoryState.REPLACED)
+                .count();
         if (!open
                 && (statuses.keySet().containsAll(otherVoters)
-                        || trustedCount > otherVoters.size() / 2
-                        || (trusted && timedOut))) {
+                        || intactCount > otherVoters.size() / 2
+                        || (directoryState == DirectoryState.UNVERIFIED && timedOut))) {
             open = true;
             minimumEntry = statuses.values().stream()
                     .map(VoterStatus::lastEntry)
@@ -50,12 +53,12 @@ final class RejoinGate {
         return open;
     }
 
-    synchronized boolean isTrusted() {
-        return trusted;
+    synchronized DirectoryState getDirectoryState() {
+        return directoryState;
     }
 
-    synchronized void markTrusted() {
-        trusted = true;
+    synchronized void markCurrent() {
+        directoryState = DirectoryState.CURRENT;
     }
 
     synchronized boolean acceptsLeader(long term) {

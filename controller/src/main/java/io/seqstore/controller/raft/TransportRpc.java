@@ -177,6 +177,7 @@ final class TransportRpc implements RaftServerRpc {
         if (endpoint == null) {
             throw new IOException("controller [" + voterName + "] has no known address");
         }
+        member.recordProgress();
         try {
             return transport
                     .request(

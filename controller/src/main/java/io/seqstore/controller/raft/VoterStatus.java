@@ -18,7 +18,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param lastEntry {@link #NO_ENTRY} for an empty log
  * @param leaderDisconnected the connection to the leader has closed and cannot be opened again
  */
-record VoterStatus(long term, TermIndex lastEntry, boolean trusted, boolean leaderDisconnected) {
+record VoterStatus(long term, TermIndex lastEntry, DirectoryState directoryState, boolean leaderDisconnected) {
     static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
@@ -42,7 +42,7 @@ record VoterStatus(long term, TermIndex lastEntry, boolean trusted, boolean lead
         return new VoterStatus(
                 reader.readLong(),
                 TermIndex.valueOf(reader.readLong(), reader.readLong()),
-                reader.readBoolean(),
+                reader.readEnum(DirectoryState.values()),
                 reader.readBoolean());
     }
 
@@ -51,7 +51,7 @@ record VoterStatus(long term, TermIndex lastEntry, boolean trusted, boolean lead
                 .writeLong(term)
                 .writeLong(lastEntry.getTerm())
                 .writeLong(lastEntry.getIndex())
-                .writeBoolean(trusted)
+                .writeEnum(directoryState)
                 .writeBoolean(leaderDisconnected);
     }
 }

@@ -60,19 +60,24 @@ public final class MetadataAccess {
 
     /**
      * As {@link #fetchConfirmedMetadata}, but keeps reads available without a controller quorum: the local metadata is
-     * then used unless a peer has a newer version.
+     * then used if every other data node answers and has no newer version, because no newer index can hold a document.
      */
     public CompletableFuture<ClusterMetadata> fetchReadMetadata() {
         return fetchConfirmedMetadata()
                 .copy()
                 .orTimeout(READ_FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionallyCompose(failure -> samplePeers().thenCompose(peers -> {
-                    ClusterMetadata local = getMetadata();
-                    boolean isStale = local.getVersion() == 0
-                            || peers.isEmpty()
-                            || peers.stream().anyMatch(peer -> peer.metadataVersion > local.getVersion());
-                    return isStale ? fetchConfirmedMetadata() : CompletableFuture.completedFuture(local);
-                }));
+                .exceptionallyCompose(failure -> confirmMetadataWithDataNodes());
+    }
+
+    private CompletableFuture<ClusterMetadata> confirmMetadataWithDataNodes() {
+        ClusterMetadata local = getMetadata();
+        List<Endpoint> dataNodes = listPeers(node -> node.descriptor().hasDataRole());
+        return queryPeers(dataNodes, 0).thenCompose(peers -> {
+            boolean isCurrent = local.getVersion() > 0
+                    && peers.size() == dataNodes.size()
+                    && peers.stream().allMatch(peer -> peer.metadataVersion <= local.getVersion());
+            return isCurrent ? CompletableFuture.completedFuture(local) : fetchConfirmedMetadata();
+        });
     }
 
     /** Commits the changes that {@code planner} derives from current metadata, planning again after a conflict. Blocks. */
@@ -89,7 +94,8 @@ public final class MetadataAccess {
                 if (!changes.stream()
                         .allMatch(change -> change instanceof MetadataChange.CreateIndex
                                 || change instanceof MetadataChange.RequireEntry)) {
-                    queryPeers(listPeers(), committed.getVersion()).join();
+                    queryPeers(listPeers(NodeMetadata::isReachable), committed.getVersion())
+                            .join();
                 }
                 return committed;
             } catch (CompletionException failure) {
@@ -119,16 +125,16 @@ public final class MetadataAccess {
                 .reduce(FaultPoints.getWallClockMillis(), Math::min);
     }
 
-    private List<Endpoint> listPeers() {
+    private List<Endpoint> listPeers(Predicate<NodeMetadata> filter) {
         return getMetadata().getNodes().stream()
-                .filter(NodeMetadata::isReachable)
+                .filter(filter)
                 .map(NodeMetadata::transportEndpoint)
                 .filter(endpoint -> !endpoint.equals(transport.getLocalEndpoint()))
                 .toList();
     }
 
     private CompletableFuture<List<PeerState>> samplePeers() {
-        List<Endpoint> peers = new ArrayList<>(listPeers());
+        List<Endpoint> peers = new ArrayList<>(listPeers(NodeMetadata::isReachable));
         Collections.shuffle(peers);
         return queryPeers(peers.subList(0, Math.min(peers.size(), SAMPLED_PEER_COUNT)), 0);
     }

@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.Endpoint;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.CopyCounts;
 import io.seqstore.node.admin.CopyStatistics;
@@ -20,11 +24,17 @@ import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
+import io.seqstore.transport.Disconnection;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -225,6 +235,46 @@ class NodeTest {
                 assertThat(results.getFailure(itemIndex)).hasMessageContainingAll("node-2", "retained_history_bytes=0");
             }
         }
+    }
+
+    @Test
+    void keepsReplicasWhenAStaleInboundConnectionCloses() throws Exception {
+        IndexMetadata index = cluster.createIndex("inbound", 1);
+        ShardMetadata shard = node.getMetadata().getShard(index.getShardIds().getFirst());
+        Map<Boolean, List<Node>> nodesByPrimaryRole = cluster.getNodes().stream()
+                .collect(Collectors.partitioningBy(member -> member.getName().equals(shard.primaryNode())));
+        Transport primary = nodesByPrimaryRole.get(true).getFirst().getTransport();
+        Endpoint replica =
+                nodesByPrimaryRole.get(false).getFirst().getTransport().getLocalEndpoint();
+        CountDownLatch closed = new CountDownLatch(1);
+        primary.addDisconnectListener(disconnection -> {
+            if (disconnection.equals(new Disconnection(replica, Lane.DATA, true))) {
+                closed.countDown();
+            }
+        });
+
+        // This transport publishes the replica's endpoint, as a connection that the replica abandoned did.
+        Settings settings = Settings.EMPTY
+                .withValue("network.host", "127.0.0.2")
+                .withValue("network.publish_host", replica.host())
+                .withValue("transport.port", replica.port())
+                .withValue("node.processors", 1);
+        try (Transport stale = Transport.start(settings, null)) {
+            assertThatThrownBy(() -> stale.request(
+                                    primary.getLocalEndpoint(),
+                                    Lane.DATA,
+                                    255,
+                                    new WireWriter(),
+                                    InProcessCluster.TIMEOUT)
+                            .join())
+                    .hasMessageContaining("does not serve");
+        }
+        assertThat(closed.await(InProcessCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                .isTrue();
+
+        // The admissions of a new index are committed after any removal that a primary has already requested.
+        cluster.createIndex("inbound-later", 3);
+        assertThat(node.getMetadata().getShard(shard.shardId()).inSyncVersion()).isEqualTo(shard.inSyncVersion());
     }
 
     private static void assertSourceOnEveryCopy(IndexMetadata index, String id, String expectedSource) {

@@ -37,6 +37,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         return Frame.MAX_PAYLOAD_BYTES;
     }
 
+    boolean isDiscardingInput() {
+        return false;
+    }
+
     void onBytesRead() {}
 
     void onFramesWritten(Channel channel) {}
@@ -118,7 +122,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         ByteBuf input = (ByteBuf) message;
         try {
             Frame frame;
-            while ((frame = decoder.decodeFrame(input, getMaxPayloadBytes())) != null) {
+            while (!isDiscardingInput() && (frame = decoder.decodeFrame(input, getMaxPayloadBytes())) != null) {
                 handleFrame(context, frame);
             }
             onBytesRead();

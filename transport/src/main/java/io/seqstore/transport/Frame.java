@@ -7,7 +7,8 @@ import io.seqstore.common.wire.WireWriter;
 
 /** One unit on a connection. Only the first {@code length} bytes of {@code payload} count. */
 record Frame(Kind kind, int messageType, long correlationId, byte[] payload, int length) {
-    static final int HEADER_BYTES = 18;
+    static final int HEADER_BYTES = 22;
+    static final int HEADER_CHECKSUM_OFFSET = HEADER_BYTES - Integer.BYTES;
     static final int MAX_PAYLOAD_BYTES = 512 << 20;
     static final Frame PING = new Frame(Kind.PING, 0, 0, new byte[0], 0);
     static final Frame PONG = new Frame(Kind.PONG, 0, 0, new byte[0], 0);
@@ -42,11 +43,15 @@ record Frame(Kind kind, int messageType, long correlationId, byte[] payload, int
         return new WireReader(payload, 0, length);
     }
 
+    /** The header has its own checksum: a corrupt length would exhaust the heap, and a corrupt id answer another request. */
     void writeHeader(ByteBuf target) {
-        target.writeIntLE(length)
-                .writeByte(kind.ordinal())
+        WireWriter header = new WireWriter(HEADER_BYTES)
+                .writeInt(length)
+                .writeEnum(kind)
                 .writeByte(messageType)
-                .writeLongLE(correlationId)
-                .writeIntLE(Checksums.computeCrc32c(payload, 0, length));
+                .writeLong(correlationId)
+                .writeInt(Checksums.computeCrc32c(payload, 0, length));
+        header.writeInt(Checksums.computeCrc32c(header.getBuffer(), 0, HEADER_CHECKSUM_OFFSET));
+        target.writeBytes(header.getBuffer());
     }
 }

@@ -27,6 +27,12 @@ final class FrameDecoder {
                 throw new CorruptDataException("frame has payloadLength=" + length + ", above " + maxPayloadBytes
                         + "; the peer is not a seqstore node, or its TLS setting differs");
             }
+            Checksums.verifyCrc32c(
+                    header,
+                    0,
+                    Frame.HEADER_CHECKSUM_OFFSET,
+                    LittleEndian.getInt(header, Frame.HEADER_CHECKSUM_OFFSET),
+                    "transport frame header");
             payload = new byte[length];
         }
         byte[] completePayload = payload;

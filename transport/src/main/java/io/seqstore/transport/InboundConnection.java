@@ -29,14 +29,17 @@ final class InboundConnection extends Connection {
 
     @Override
     int getMaxPayloadBytes() {
-        return peer == null && !refused ? Handshake.MAX_BYTES : Frame.MAX_PAYLOAD_BYTES;
+        return peer == null ? Handshake.MAX_BYTES : Frame.MAX_PAYLOAD_BYTES;
+    }
+
+    @Override
+    boolean isDiscardingInput() {
+        return refused;
     }
 
     @Override
     void handleFrame(ChannelHandlerContext context, Frame frame) {
-        if (refused) {
-            return;
-        }
+
         if (peer == null) {
             acceptHandshake(context, Handshake.readFrom(frame.openPayload()));
             return;

@@ -2,11 +2,12 @@
  * Node-to-node messaging over TCP.
  *
  * <pre>
- * frame     = payloadLength:int32 kind:int8 messageType:int8 correlationId:int64 payloadChecksum:int32 payload
+ * frame     = payloadLength:int32 kind:int8 messageType:int8 correlationId:int64 payloadChecksum:int32
+ *             headerChecksum:int32 payload
  * handshake = magic:int32 wireVersion:var clusterName:string clusterUuid:string nodeName:string endpoint lane:var
  * </pre>
  *
- * <p>Integers are little-endian and the checksum is CRC32C. The connecting side sends a handshake as its first frame, then
+ * <p>Integers are little-endian and the checksums are CRC32C. The connecting side sends a handshake as its first frame, then
  * messages and requests. The accepting side sends only responses, failures, a refusal and pongs.
  */
 package io.seqstore.transport;

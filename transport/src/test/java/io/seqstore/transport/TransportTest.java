@@ -1,13 +1,21 @@
 package io.seqstore.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -164,5 +172,42 @@ class TransportTest {
         assertThat(getFailure(sender.request(
                         receiver.getLocalEndpoint(), Lane.CONTROL, ECHO, new WireWriter().writeString("x"), TIMEOUT)))
                 .hasMessageContaining("refuses node [sender]");
+    }
+
+    @Test
+    void probeClosesAnIdleConnectionToARestartedHost() throws Exception {
+        Transport sender = startTransport("sender");
+        BlockingQueue<Disconnection> disconnections = new LinkedBlockingQueue<>();
+        sender.addDisconnectListener(disconnections::add);
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Endpoint endpoint = new Endpoint(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
+            sender.send(endpoint, Lane.DATA, OTHER, new WireWriter());
+            try (Socket peer = listener.accept()) {
+                answerUntilIdle(peer);
+                assertThat(disconnections).isEmpty();
+
+                sender.probeConnections(endpoint);
+
+                // A restarted host resets the connection once it receives a byte on it.
+                peer.setSoTimeout((int) TIMEOUT.toMillis());
+                assertThat(peer.getInputStream().read()).isNotNegative();
+                peer.setSoLinger(true, 0);
+            }
+            assertThat(disconnections.poll(60, TimeUnit.SECONDS))
+                    .isEqualTo(new Disconnection(endpoint, Lane.DATA, false));
+        }
+    }
+
+    /** Answers every read with a pong, until the connection is silent for longer than the interval between its pings. */
+    private static void answerUntilIdle(Socket peer) throws IOException {
+        ByteBuf pong = Unpooled.buffer();
+        Frame.PONG.writeHeader(pong);
+        peer.setSoTimeout(2_500);
+        assertThatThrownBy(() -> {
+                    while (peer.getInputStream().read(new byte[Handshake.MAX_BYTES]) > 0) {
+                        peer.getOutputStream().write(ByteBufUtil.getBytes(pong));
+                    }
+                })
+                .isInstanceOf(SocketTimeoutException.class);
     }
 }

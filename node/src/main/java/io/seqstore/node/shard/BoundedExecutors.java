@@ -23,6 +23,9 @@ public final class BoundedExecutors {
                 new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
                 new DefaultThreadFactory(name, true),
                 (task, pool) -> {
+                    if (pool.isShutdown()) {
+                        throw StoreException.ofUnavailableShard("the node is stopping");
+                    }
                     throw StoreException.ofOverload(
                             "the [" + name + "] queue already holds " + MAX_QUEUED_TASKS + " tasks; retry later");
                 });

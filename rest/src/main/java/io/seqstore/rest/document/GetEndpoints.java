@@ -35,7 +35,9 @@ public final class GetEndpoints {
     /** A get always returns the latest version, so {@code realtime} and {@code refresh} cannot change it. */
     private static final List<String> PARAMETERS =
             List.of("routing", "preference", "realtime", "refresh", "_source", "_source_includes", "_source_excludes");
-    /** Sources are charged to the memory budget when they arrive, so this bounds what is not yet charged. */
+    /** A source is held as read, in the response, and in the socket's buffer. */
+    private static final long COPIES_PER_SOURCE = 3;
+
     private static final int MAX_CONCURRENT_GETS = 32;
 
     private static final int MAX_DOCUMENTS_PER_REQUEST = 100_000;
@@ -91,7 +93,11 @@ public final class GetEndpoints {
                 .resolveSingleIndex(lookup.indexName);
         return getService
                 .getDocument(index, lookup.id, lookup.routing, request.getParameter("preference"))
-                .thenApply(document -> new Result(lookup, index.name(), document));
+                .thenApply(document -> {
+                    document.ifPresent(
+                            found -> request.getBody().reserveMemory(COPIES_PER_SOURCE * found.source().length));
+                    return new Result(lookup, index.name(), document);
+                });
     }
 
     private RestResponse readDocuments(RestRequest request) {
@@ -109,14 +115,13 @@ public final class GetEndpoints {
             }
             output.appendRaw(i == 0 ? "" : ",");
             try {
-                Result result = pendingResults.remove().join();
-                result.document.ifPresent(document -> request.getBody().reserveMemory(3L * document.source().length));
-                appendDocument(output, result);
+                appendDocument(output, pendingResults.remove().join());
             } catch (CompletionException failure) {
                 StoreException error = StoreException.from(failure);
                 unavailableCount += error.getStatus() == 503 ? 1 : 0;
-                if (unavailableCount == lookups.size()
-                        && request.getParameter("preference", "").contains("_only_")) {
+                boolean isPinnedCopyUnavailable = unavailableCount == lookups.size()
+                        && request.getParameter("preference", "").contains("_only_");
+                if (isPinnedCopyUnavailable || error.getStatus() == 413 || error.getStatus() == 429) {
                     throw error;
                 }
                 ObjectNode item = Json.MAPPER

@@ -12,7 +12,7 @@ import java.util.zip.InflaterInputStream;
 
 /**
  * A request body in one contiguous heap range, and the memory charged to its request. The range is pooled, and is
- * valid until the handler's response is complete. One thread uses it at a time.
+ * valid until the handler's response is complete. One thread uses it at a time, except that any may reserve memory.
  */
 public final class RequestBody {
     /** Pooling keeps bulk bodies out of the garbage collector, which treats large arrays specially. */
@@ -29,6 +29,7 @@ public final class RequestBody {
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private long declaredLengthBytes;
     private long reservedBytes;
+    private boolean isReleased;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
     public RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
@@ -56,9 +57,12 @@ public final class RequestBody {
     }
 
     /** Charges memory that the handler derives from the body. Throws a 413 or 429 if it does not fit. */
-    public void reserveMemory(long byteCount) {
-        budget.reserveBytes(byteCount, reservedBytes);
-        reservedBytes += byteCount;
+    public synchronized void reserveMemory(long byteCount) {
+        // Work that outlives its failed request is discarded, and nothing would release its reservation.
+        if (!isReleased) {
+            budget.reserveBytes(byteCount, reservedBytes);
+            reservedBytes += byteCount;
+        }
     }
 
     void checkLength(long lengthBytes) {
@@ -121,7 +125,8 @@ public final class RequestBody {
         }
     }
 
-    void release() {
+    synchronized void release() {
+        isReleased = true;
         buffer.release();
         buffer = Unpooled.EMPTY_BUFFER;
         if (reservedBytes > 0) {

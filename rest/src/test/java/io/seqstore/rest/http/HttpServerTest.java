@@ -196,6 +196,33 @@ class HttpServerTest {
         assertThat(disconnected.get()).isTrue();
     }
 
+    @Test
+    void servesOneMoreRequestOnAPooledConnectionDuringShutdown() throws Exception {
+        startServer(Map.of());
+        Socket reused = openSocket();
+        Socket unused = openSocket();
+        for (Socket socket : List.of(reused, unused)) {
+            assertThat(sendRequest(socket, "GET /logs/_doc/1", "")).doesNotContain("connection: close");
+        }
+        Socket busy = openSocket();
+        writeRequest(busy, "POST /_delayed", new byte[0]);
+        delayedRequest.get();
+
+        Thread shutdown = Thread.startVirtualThread(server::close);
+        String response;
+        do {
+            Thread.sleep(100); // The connection must be idle when the drain begins.
+            response = sendRequest(reused, "GET /logs/_doc/2", "");
+            assertThat(response).contains(" 200 ");
+        } while (!response.contains("connection: close"));
+
+        assertThat(reused.getInputStream().read()).isEqualTo(-1);
+        assertThat(unused.getInputStream().read()).isEqualTo(-1);
+        delayedResponse.complete(RestResponse.ofAcknowledged());
+        assertThat(readResponse(busy)).contains(" 200 ", "connection: close");
+        shutdown.join();
+    }
+
     private Socket openSocket() throws IOException {
         Socket socket =
                 new Socket(server.getAddress().getAddress(), server.getAddress().getPort());

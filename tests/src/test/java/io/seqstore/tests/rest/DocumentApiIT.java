@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
+import io.seqstore.tests.Polling;
 import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -62,6 +65,34 @@ class DocumentApiIT extends SharedCluster {
     }
 
     @Test
+    void chargesUnreadGetResponsesToTheMemoryBudget() throws IOException {
+        first.sendRequest("PUT /unread/_doc/1 {'padding':'" + " ".repeat(1_900_000) + "'}");
+        URI address = URI.create(first.client().getBaseUrl());
+        List<Socket> sockets = new ArrayList<>();
+        List<String> statusLines = new ArrayList<>();
+        try {
+            // The pipelined responses exceed the kernel's buffers, so each connection leaves one in the node's heap.
+            for (int index = 0; index < 200 && !statusLines.contains("HTTP/1.1 429"); index++) {
+                Socket socket = new Socket(address.getHost(), address.getPort());
+                sockets.add(socket);
+                socket.getOutputStream()
+                        .write("GET /unread/_doc/1 HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                                .repeat(20)
+                                .getBytes(UTF_8));
+                statusLines.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+        assertThat(statusLines).containsOnly("HTTP/1.1 200", "HTTP/1.1 429");
+        Polling.waitUntil(
+                "the budget is released",
+                () -> first.client().get("/unread/_doc/1").status() == 200);
+    }
+
+    @Test
     void keepsNumberTextInFilteredResponses() {
         String source = "{'n':[7,-0,-0.0,1e2,0.0000001,1e-99999999999]}";
         first.sendRequest("PUT /numbers/_doc/1 " + source);
@@ -88,6 +119,8 @@ class DocumentApiIT extends SharedCluster {
                 "PUT /conditions/_doc/3?version=9000000000&version_type=external {}", 201, "{'_version':9000000000}");
         first.checkStatus("PUT /conditions/_doc/3?version=9000000000&version_type=external {}", 409);
         first.checkStatus("PUT /conditions/_doc/3?version=9000000000&version_type=external_gte {}", 200);
+        first.checkResponse("DELETE /conditions/_doc/4?version=7&version_type=external", 404, "{'_version':7}");
+        first.checkStatus("PUT /conditions/_doc/4?version=5&version_type=external {}", 409);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when to merge a copy's id runs or compact it, and does so while appends and flushes continue. */
 final class CopyCompactor {
@@ -29,6 +30,8 @@ final class CopyCompactor {
 
     /** Held by whatever replaces existing files: a merge, a compaction, an installation or closing. */
     private final ReentrantLock rewriteLock = new ReentrantLock();
+
+    private volatile @Nullable DerivedData derivedData;
 
     // Guarded by rewriteLock.
     private long scannedSeqNo = -1;
@@ -67,6 +70,17 @@ final class CopyCompactor {
                 }
             }
         };
+    }
+
+    void setDerivedData(@Nullable DerivedData newDerivedData) {
+        synchronized (leases) {
+            derivedData = newDerivedData;
+        }
+    }
+
+    @Nullable
+    DerivedData getDerivedData() {
+        return derivedData;
     }
 
     /** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
@@ -129,8 +143,14 @@ final class CopyCompactor {
             return;
         }
         Manifest input = writer.flushAndSeal();
-        long limitSeqNo = Math.min(getLimitSeqNo(), input.state().globalCheckpoint());
-        Compaction compaction = new Compaction(input.files(), limitSeqNo, this::checkNotCancelled);
+        long limitSeqNo;
+        byte[] derivedSummary;
+        synchronized (leases) {
+            limitSeqNo = Math.min(getLimitSeqNo(), input.state().globalCheckpoint());
+            derivedSummary =
+                    derivedData == null ? input.files().derivedSummary() : derivedData.encodeSummary(limitSeqNo);
+        }
+        Compaction compaction = new Compaction(input.files(), limitSeqNo, derivedSummary, this::checkNotCancelled);
         if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis)) {
             return;
         }
@@ -160,6 +180,9 @@ final class CopyCompactor {
 
     private long getLimitSeqNo() {
         synchronized (leases) {
+            if (derivedData == null && context.config.requiresDerivedData()) {
+                return -1;
+            }
             return leases.stream().mapToLong(AtomicLong::get).reduce(log.getRetentionFloor(), Math::min);
         }
     }

@@ -158,7 +158,13 @@ final class CopyWriter implements Closeable {
     @Override
     public synchronized void close() throws IOException {
         FileSet files = history.getFiles();
-        FileSet noFiles = new FileSet(List.of(), List.of(), files.compactedSeqNo(), files.unreplayableSeqNo());
+        FileSet noFiles = new FileSet(
+                List.of(),
+                List.of(),
+                files.compactedSeqNo(),
+                files.unreplayableSeqNo(),
+                files.forgottenRequestMillis(),
+                files.derivedSummary());
         log.loadManifest(new Manifest(log.getState(), 0, 0, noFiles, List.of()));
         guard.getReclaimer().retireFiles(files.getFiles(), false);
         guard.getReclaimer().stopDeletion();

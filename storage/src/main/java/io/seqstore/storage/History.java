@@ -46,4 +46,10 @@ public interface History {
      * readable. That holds from the start if {@link #getCompactedSeqNo}, read after this call, is at most {@code seqNo}.
      */
     HistoryLease acquireLease(long seqNo);
+
+    /** Attaches the data that compaction and the scrub consult; null detaches it. */
+    void setDerivedData(@Nullable DerivedData derivedData);
+
+    /** Returns {@link DerivedData#encodeSummary} for {@link #getCompactedSeqNo}, or no bytes. A file copy includes it. */
+    byte[] getDerivedSummary();
 }

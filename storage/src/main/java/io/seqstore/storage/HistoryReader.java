@@ -95,4 +95,14 @@ final class HistoryReader implements History {
     public HistoryLease acquireLease(long seqNo) {
         return compactor.acquireLease(seqNo);
     }
+
+    @Override
+    public void setDerivedData(@Nullable DerivedData derivedData) {
+        compactor.setDerivedData(derivedData);
+    }
+
+    @Override
+    public byte[] getDerivedSummary() {
+        return history.getFiles().derivedSummary();
+    }
 }

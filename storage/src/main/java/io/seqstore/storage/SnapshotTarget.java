@@ -122,7 +122,9 @@ final class SnapshotTarget implements SnapshotInstaller {
                         .map(run -> new IdRun(directory, run.getInfo().withFileNumber(directory.allocateFileNumber())))
                         .toList(),
                 files.compactedSeqNo(),
-                files.unreplayableSeqNo());
+                files.unreplayableSeqNo(),
+                files.forgottenRequestMillis(),
+                files.derivedSummary());
     }
 
     private void adoptStagedFiles(FileSet files) throws IOException {

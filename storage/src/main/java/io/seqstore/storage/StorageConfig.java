@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param heapBytes the node's budget for stable batches and id entries that are not in files yet
  * @param segmentWriteBytes a copy's stable batches are written to its segment once they take this much heap
  * @param minCompactionOperationCount the fewest droppable operations that start the compaction of a small copy
+ * @param requiresDerivedData whether a copy is compacted only while its {@link DerivedData} is attached
  */
 public record StorageConfig(
         long walBytes,
@@ -20,6 +21,7 @@ public record StorageConfig(
         int segmentWriteBytes,
         int segmentBytes,
         long minCompactionOperationCount,
+        boolean requiresDerivedData,
         Duration walSyncInterval,
         Duration scrubInterval,
         long scrubBytesPerSecond) {
@@ -38,6 +40,7 @@ public record StorageConfig(
                 MEBIBYTE / 4,
                 256 * MEBIBYTE,
                 100_000,
+                true,
                 settings.get(StorageSettings.WAL_SYNC_INTERVAL),
                 settings.get(StorageSettings.SCRUB_INTERVAL),
                 settings.get(StorageSettings.SCRUB_BYTES_PER_SECOND));
@@ -46,7 +49,7 @@ public record StorageConfig(
     /** Returns deterministic sizes at which a few operations cause file rolls, flushes, merges and compactions. */
     public static StorageConfig ofTiny() {
         return new StorageConfig(
-                8192, 0x5A17, 16_384, 4096, 2048, 4, Duration.ZERO, Duration.ofMillis(100), 64L * MEBIBYTE);
+                8192, 0x5A17, 16_384, 4096, 2048, 4, false, Duration.ZERO, Duration.ofMillis(100), 64L * MEBIBYTE);
     }
 
     long getWalFileBytes() {

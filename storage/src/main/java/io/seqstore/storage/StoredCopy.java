@@ -102,6 +102,10 @@ public final class StoredCopy implements CopyStore {
             });
         }
         var _ = guard.callGuarded(() -> Manifest.readFile(directory));
+        DerivedData derivedData = compactor.getDerivedData();
+        if (derivedData != null) {
+            derivedData.scrubFiles(progressListener);
+        }
     }
 
     @Override

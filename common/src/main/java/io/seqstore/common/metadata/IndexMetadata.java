@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
  * An index, without the state of its shards.
  *
  * @param indexId never reused, so an index that is deleted and created again has other shard ids
- * @param mappings the mapping JSON of every mapping version; the list index is the version, starting at 0
+ * @param mappings every mapping version; the list index is the version, starting at 0
  */
 public record IndexMetadata(
-        long indexId, String name, long creationTimeMillis, IndexSettings settings, List<String> mappings) {
+        long indexId, String name, long creationTimeMillis, IndexSettings settings, List<MappingVersion> mappings) {
     public IndexMetadata {
         mappings = List.copyOf(mappings);
     }
@@ -33,22 +33,21 @@ public record IndexMetadata(
     }
 
     public String getMappingJson() {
-        return mappings.getLast();
+        return mappings.getLast().mappingJson();
     }
 
-    /** Mappings are interned because the indices of one template have equal ones. */
     public static IndexMetadata readFrom(WireReader reader) {
         return new IndexMetadata(
                 reader.readVarLong(),
                 reader.readString(),
                 reader.readVarLong(),
                 IndexSettings.readFrom(reader),
-                reader.readList(input -> input.readString().intern()));
+                reader.readList(MappingVersion::readFrom));
     }
 
     public void writeTo(WireWriter writer) {
         writer.writeVarLong(indexId).writeString(name).writeVarLong(creationTimeMillis);
         settings.writeTo(writer);
-        writer.writeCollection(mappings, (mapping, output) -> output.writeString(mapping));
+        writer.writeCollection(mappings, MappingVersion::writeTo);
     }
 }

@@ -57,8 +57,15 @@ public final class IndexSettings {
     /** Elasticsearch settings that would change results, and are accepted only when they are switched off. */
     private static final Pattern UNSUPPORTED_KEYS = Pattern.compile(
             "index\\.(default_pipeline|final_pipeline|lifecycle\\.(parse_)?origination_date|"
-                    + "blocks\\..+|analysis\\.normalizer\\.lowercase\\..+|"
-                    + "analysis\\.analyzer\\.(default|default_search|standard|simple|whitespace|keyword|stop|english)\\..+)");
+                    + "append_only\\.enabled|mapping\\.ignore_above|blocks\\..+|analysis\\.normalizer\\.lowercase\\..+|"
+                    + "analysis\\.analyzer\\.(default|default_search|default_search_quoted|standard|simple|whitespace|keyword|stop|english)\\..+)");
+
+    /** Elasticsearch settings whose other values would change results. */
+    private static final Map<String, List<String>> SUPPORTED_VALUES = Map.of(
+            "index.mode", List.of("standard", "logsdb"),
+            "index.mapping.coerce", List.of("true"),
+            "index.mapping.source.mode", List.of("stored", "synthetic"),
+            "index.query.parse.allow_unmapped_fields", List.of("true"));
 
     private final SortedMap<String, String> values;
     private final int shardCount;
@@ -178,8 +185,10 @@ public final class IndexSettings {
                 return;
             }
         }
-        if (UNSUPPORTED_KEYS.matcher(key).matches()) {
-            if (!value.equals("false") && !value.equals("_none")) {
+        List<String> supportedValues =
+                UNSUPPORTED_KEYS.matcher(key).matches() ? List.of("false", "_none") : SUPPORTED_VALUES.get(key);
+        if (supportedValues != null) {
+            if (supportedValues.stream().noneMatch(value::equalsIgnoreCase)) {
                 throw StoreException.ofIllegalArgument(
                         "setting [" + key + "] with value [" + value + "] is not supported");
             }

@@ -5,6 +5,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
@@ -122,7 +123,7 @@ final class TransactionExecutor {
                 create.name(),
                 nowMillis,
                 settings,
-                List.of(create.mappingJson().intern()));
+                List.of(MappingVersion.of(create.mappingJson(), settings)));
     }
 
     private static IndexMetadata updateSettings(IndexMetadata index, MetadataChange.UpdateSettings update) {
@@ -134,21 +135,30 @@ final class TransactionExecutor {
             throw StoreException.ofIllegalArgument(
                     "final setting [index.number_of_shards] of index [" + index.name() + "] cannot be updated");
         }
-        return new IndexMetadata(index.indexId(), index.name(), index.creationTimeMillis(), settings, index.mappings());
+        return updateIndex(index, settings, index.getMappingJson());
     }
 
     private static IndexMetadata addMapping(IndexMetadata index, MetadataChange.PutMapping put) {
         requireVersion(
                 "the mapping of index [" + index.name() + "]", index.getMappingVersion(), put.expectedMappingVersion());
-        List<String> mappings = new ArrayList<>(index.mappings());
-        if (!put.mappingJson().equals(index.getMappingJson())) {
-            mappings.add(put.mappingJson().intern());
+        return updateIndex(index, index.settings(), put.mappingJson());
+    }
+
+    private static IndexMetadata updateIndex(IndexMetadata index, IndexSettings settings, String mappingJson) {
+        List<MappingVersion> mappings = new ArrayList<>(index.mappings());
+        MappingVersion latest = MappingVersion.of(mappingJson, settings);
+        if (!latest.equals(mappings.getLast())) {
+            mappings.add(latest);
         }
-        if (mappings.stream().mapToLong(String::length).sum() > MAX_MAPPING_HISTORY_CHARS) {
+        if (mappings.size() > 1
+                && mappings.stream()
+                                .mapToLong(version -> version.mappingJson().length())
+                                .sum()
+                        > MAX_MAPPING_HISTORY_CHARS) {
             throw StoreException.ofIllegalArgument("the mapping versions of index [" + index.name() + "] exceed "
                     + MAX_MAPPING_HISTORY_CHARS + " characters in total");
         }
-        return new IndexMetadata(index.indexId(), index.name(), index.creationTimeMillis(), index.settings(), mappings);
+        return new IndexMetadata(index.indexId(), index.name(), index.creationTimeMillis(), settings, mappings);
     }
 
     private static void requireIndexAbsent(ClusterMetadata metadata, String name) {

@@ -18,18 +18,13 @@ public final class MappingUpdates {
     public static Mapping applyUpdate(Mapping current, List<FieldMapping> dynamicFields, JsonNode update) {
         Mapping requested = current.merge(update);
         List<FieldMapping> redefinedFields = dynamicFields.stream()
-                .filter(field -> isDefined(requested, field.name()) || needsDefinition(requested, field.name()))
+                .filter(field -> requested.isDefined(field.name())
+                        || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
+                        || needsDefinition(requested, field.name()))
                 // The first variant of a path becomes explicit, so the update can select any of them.
                 .sorted(Comparator.comparing(field -> !hasSameType(requested, field)))
                 .toList();
         return Mapping.parse(current.toJson(redefinedFields)).merge(update);
-    }
-
-    private static boolean isDefined(Mapping mapping, String path) {
-        return mapping.getField(path) != null
-                || mapping.isObject(path)
-                || mapping.getAliases().containsKey(path)
-                || mapping.findEnclosingField(path) != null;
     }
 
     /** Returns whether {@code path} is indexed only if it is explicit, and is a valid name for an explicit field. */

@@ -2,6 +2,7 @@ package io.seqstore.node.indexing;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.indexing.IndexingPool.Priority;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.search.index.IndexMerger;
@@ -10,15 +11,20 @@ import io.seqstore.search.index.IndexedRange;
 import io.seqstore.search.index.MergedSegment;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
+import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.storage.DerivedData;
 import io.seqstore.storage.History;
 import io.seqstore.storage.HistoryLease;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Decides when the search index of one copy is opened, extended, merged and committed. Operations accumulate until they
  * fill a batch, a caller needs them, or {@code indexing.max_delay} passes. Thread-safe; the monitor is not held during I/O.
  */
-final class CopyIndexer {
+final class CopyIndexer implements DerivedData {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopyIndexer.class);
     private static final long METADATA_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long FAILURE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -61,7 +67,10 @@ final class CopyIndexer {
     /** Keeps every operation above the last commit, so that a restart finds the deletions that it must repeat. */
     private HistoryLease lease;
 
-    private @Nullable OpenIndex opened;
+    /** Includes the dynamic fields of all operations up to the lease. */
+    private volatile List<DynamicField> releasedFields = List.of();
+
+    private volatile @Nullable OpenIndex opened;
 
     private long lastCleanNanos = System.nanoTime();
     private long retryNanos = System.nanoTime();
@@ -152,9 +161,30 @@ final class CopyIndexer {
         }
     }
 
+    @Override
+    public byte[] encodeSummary(long seqNo) {
+        return DynamicField.writeList(DynamicField.selectUpTo(releasedFields, seqNo), new WireWriter())
+                .toByteArray();
+    }
+
+    @Override
+    public void scrubFiles(LongConsumer progressListener) {
+        OpenIndex current = opened;
+        try {
+            if (current != null) {
+                current.index().scrubFiles(progressListener);
+            }
+        } catch (IOException | CorruptDataException | InternalError e) {
+            if (Objects.equals(current, opened)) {
+                handleFailure(e);
+            }
+        }
+    }
+
     void close() {
         synchronized (this) {
             closed = true;
+            history.setDerivedData(null);
             lease.close();
         }
         closeIndex(createClosedError());
@@ -296,7 +326,15 @@ final class CopyIndexer {
         corrupt = false;
         gauge.exemptOperations(getBacklog());
         lastCleanNanos = System.nanoTime();
-        lease.advanceTo(index.index().getCommittedSeqNo());
+        releaseHistory(index.index());
+    }
+
+    /** Lets compaction proceed to the last commit. A commit that ends after its index was closed releases nothing. */
+    private synchronized void releaseHistory(ShardIndex index) {
+        if (opened != null && index.equals(opened.index())) {
+            releasedFields = index.getDynamicFields();
+            lease.advanceTo(index.getCommittedSeqNo());
+        }
     }
 
     private void importRange(ShardIndex index, SegmentOffer<IndexedRange> offer) throws IOException {
@@ -356,7 +394,7 @@ final class CopyIndexer {
             synchronized (this) {
                 lastCleanNanos = System.nanoTime();
                 failureCount = 0;
-                lease.advanceTo(index.getCommittedSeqNo());
+                releaseHistory(index);
             }
             committed.complete(index);
         } catch (IOException | RuntimeException e) {

@@ -5,8 +5,11 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MappingVersion;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.search.index.OperationSource;
+import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.search.mapping.IndexingRules;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.storage.History;
 import io.seqstore.storage.StoredOperation;
@@ -30,6 +33,12 @@ record HistorySource(History history, Supplier<IndexMetadata> metadata) implemen
             .weigher((String json, Mapping _) -> json.length())
             .executor(Runnable::run)
             .build(Mapping::parse);
+
+    private static final LoadingCache<byte[], List<DynamicField>> SUMMARIES = Caffeine.newBuilder()
+            .weakKeys()
+            .softValues()
+            .executor(Runnable::run)
+            .build(summary -> DynamicField.readList(new WireReader(summary)));
 
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
@@ -80,13 +89,14 @@ record HistorySource(History history, Supplier<IndexMetadata> metadata) implemen
 
     /** Throws a status 503 error if a batch arrived before the metadata with its mapping version. */
     @Override
-    public Mapping getMapping(long mappingVersion) {
+    public IndexingRules getRules(long mappingVersion) {
         IndexMetadata index = metadata.get();
         if (mappingVersion > index.getMappingVersion()) {
             throw StoreException.ofUnavailableShard(
                     "mappingVersion=" + mappingVersion + " of index [" + index.name() + "] has not reached this node");
         }
-        return MAPPINGS.get(index.mappings().get((int) mappingVersion));
+        MappingVersion version = index.mappings().get((int) mappingVersion);
+        return new IndexingRules(MAPPINGS.get(version.mappingJson()), version.fieldLimit(), index.getShardCount() == 1);
     }
 
     @Override
@@ -95,7 +105,12 @@ record HistorySource(History history, Supplier<IndexMetadata> metadata) implemen
     }
 
     @Override
-    public int getFieldLimit() {
-        return metadata.get().settings().get(IndexSettings.TOTAL_FIELDS_LIMIT);
+    public List<DynamicField> getRecordedFields() {
+        byte[] summary = history.getDerivedSummary();
+        return summary.length > 0
+                ? SUMMARIES.get(summary)
+                : getRules(0).mapping().getRestoredFields().stream()
+                        .map(field -> new DynamicField(field, -1))
+                        .toList();
     }
 }

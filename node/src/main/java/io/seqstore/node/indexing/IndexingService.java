@@ -86,7 +86,9 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
                 () -> peers.getMetadata().getIndex(copy.shardId().indexId()));
         CopySharing sharing = new CopySharing(copy.shardId(), peers, exchange, settings.shareSegments());
         sharing.updateRole(copy.history().getStableCheckpoint());
-        indexers.put(copy.shardId(), new CopyIndexer(directory, source, settings, pool, sharing));
+        CopyIndexer indexer = new CopyIndexer(directory, source, settings, pool, sharing);
+        copy.history().setDerivedData(indexer);
+        indexers.put(copy.shardId(), indexer);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.seqstore.node.snapshot;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.search.mapping.FieldCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -40,8 +41,11 @@ public record Snapshot(
     /** {@code shards} is in shard order, and empty unless the snapshot succeeded. */
     public record Index(
             String name, long indexId, Map<String, String> settings, String mappingJson, List<Shard> shards) {
-        Index withShards(List<Shard> newShards) {
-            return new Index(name, indexId, settings, mappingJson, newShards);
+        Index withContent(List<Shard> newShards, FieldCatalog fields) {
+            String json = fields.getMapping()
+                    .toRestorableJson(fields.getDynamicFields())
+                    .toString();
+            return new Index(name, indexId, settings, json, newShards);
         }
     }
 

@@ -18,15 +18,19 @@ import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.Templates;
+import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.storage.io.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -54,11 +58,13 @@ public final class SnapshotService {
     private final MetadataAccess metadataAccess;
     private final List<Path> allowedRoots;
     private final ShardTasks tasks;
+    private final SearchService searchService;
 
     public SnapshotService(Node node, Catalog catalog) {
         this.catalog = catalog;
         metadataAccess = catalog.getMetadataAccess();
         allowedRoots = node.getSettings().get(ALLOWED_ROOTS);
+        searchService = node.getSearchService();
         tasks = new ShardTasks(
                 new Peers(node.getName(), node.getTransport(), node::getMetadata),
                 node.getLocalCopies(),
@@ -197,22 +203,26 @@ public final class SnapshotService {
                                 new ShardId(index.indexId(), number),
                                 index.shards().get(number))));
         LongAdder addedBytes = new LongAdder();
-        List<Snapshot.Index> indices;
+        List<Snapshot.Index> indices = new ArrayList<>();
         try {
-            indices = Futures.collectResults(
-                            started.indices(),
+            List<IndexMetadata> sources = started.indices().stream()
+                    .map(index -> metadataAccess.getMetadata().getIndex(index.indexId()))
+                    .toList();
+            List<List<Snapshot.Shard>> shards = Futures.collectResults(
+                            sources,
                             index -> Futures.collectResults(
-                                            metadataAccess
-                                                    .getMetadata()
-                                                    .getIndex(index.indexId())
-                                                    .getShardIds(),
-                                            shardId -> snapshotShard(
-                                                    repository,
-                                                    shardId,
-                                                    previousShards.getOrDefault(shardId, Snapshot.Shard.EMPTY),
-                                                    addedBytes))
-                                    .thenApply(index::withShards))
+                                    index.getShardIds(),
+                                    shardId -> snapshotShard(
+                                            repository,
+                                            shardId,
+                                            previousShards.getOrDefault(shardId, Snapshot.Shard.EMPTY),
+                                            addedBytes)))
                     .join();
+            Map<String, FieldCatalog> fields = searchService.collectFieldCatalogs(sources);
+            for (Snapshot.Index index : started.indices()) {
+                indices.add(index.withContent(
+                        shards.get(indices.size()), Objects.requireNonNull(fields.get(index.name()))));
+            }
         } catch (RuntimeException e) {
             repository.writeSnapshot(started.withFailure(StoreException.from(e).getReason()));
             throw e;

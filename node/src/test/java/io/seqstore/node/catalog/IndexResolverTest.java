@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
 import java.util.ArrayList;
@@ -58,7 +59,8 @@ class IndexResolverTest {
         List<IndexMetadata> indices = new ArrayList<>();
         for (String name : List.of(OLD_BACKING_INDEX, NEW_BACKING_INDEX, "logs-plain", "secret")) {
             IndexSettings settings = IndexSettings.parse(Map.of("hidden", String.valueOf(name.startsWith("."))));
-            indices.add(new IndexMetadata(indices.size() + 1, name, 0, settings, List.of("{}")));
+            indices.add(
+                    new IndexMetadata(indices.size() + 1, name, 0, settings, List.of(new MappingVersion("{}", 1000))));
         }
         List<MetadataEntry> groups = List.of(
                 createGroup("logs-app", true, OLD_BACKING_INDEX, NEW_BACKING_INDEX),

@@ -83,8 +83,10 @@ record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
                     .forEach(field -> capabilities.add(
                             new Capability(name, getTypeFamily(field), field.isSearchable(), field.isAggregatable())));
             for (int dot = name.indexOf('.'); dot > 0; dot = name.indexOf('.', dot + 1)) {
-                if (fields.getVariants(name.substring(0, dot)).isEmpty()) {
-                    capabilities.add(new Capability(name.substring(0, dot), "object", false, false));
+                String parent = name.substring(0, dot);
+                if (fields.getVariants(parent).isEmpty()) {
+                    capabilities.add(new Capability(
+                            parent, fields.getMapping().isNested(parent) ? "nested" : "object", false, false));
                 }
             }
         }

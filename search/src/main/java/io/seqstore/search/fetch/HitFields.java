@@ -32,8 +32,15 @@ final class HitFields {
 
     private record DocValueField(Column column, ValueFormat format) {}
 
+    /** The requested source fields of the root or of a nested object, and the nested objects below it, by full path. */
+    private record FieldGroup(String prefix, Map<String, List<SourceField>> fields, Map<String, FieldGroup> children) {
+        FieldGroup(String prefix) {
+            this(prefix, new LinkedHashMap<>(), new LinkedHashMap<>());
+        }
+    }
+
     private final QueryContext context;
-    private final Map<String, List<SourceField>> sourceFields = new LinkedHashMap<>();
+    private final FieldGroup rootGroup = new FieldGroup("");
     private final Map<String, DocValueField> docValueFields = new LinkedHashMap<>();
     private final DocValueField ignoredField;
     private final DocumentBatch batch = new DocumentBatch();
@@ -44,18 +51,20 @@ final class HitFields {
         SearchView view = context.getView();
         for (FetchOptions.FieldRequest request : options.fields()) {
             for (String name : context.expandFieldPattern(request.pattern())) {
-                sourceFields.put(
-                        name,
-                        view.getFieldVariants(name).stream()
-                                .map(field -> new SourceField(
-                                        field.getMapping(),
-                                        new SourceValues(field, view.getCatalog()),
-                                        ValueFormat.ofField(field, null, ZoneOffset.UTC),
-                                        ValueFormat.ofField(
-                                                field,
-                                                field.getKind().isDate() ? request.format() : null,
-                                                ZoneOffset.UTC)))
-                                .toList());
+                resolveGroup(name)
+                        .fields
+                        .put(
+                                name,
+                                view.getFieldVariants(name).stream()
+                                        .map(field -> new SourceField(
+                                                field.getMapping(),
+                                                new SourceValues(field, view.getCatalog()),
+                                                ValueFormat.ofField(field, null, ZoneOffset.UTC),
+                                                ValueFormat.ofField(
+                                                        field,
+                                                        field.getKind().isDate() ? request.format() : null,
+                                                        ZoneOffset.UTC)))
+                                        .toList());
             }
         }
         for (FetchOptions.FieldRequest request : options.docValueFields()) {
@@ -70,6 +79,13 @@ final class HitFields {
                 }
             }
         }
+    }
+
+    private FieldGroup resolveGroup(String name) {
+        String nestedPath = context.getView().getCatalog().getMapping().getNestedPath(name);
+        return nestedPath.isEmpty()
+                ? rootGroup
+                : resolveGroup(nestedPath).children.computeIfAbsent(nestedPath, path -> new FieldGroup(path + "."));
     }
 
     private DocValueField resolveDocValueField(String name, @Nullable String pattern) {
@@ -92,18 +108,29 @@ final class HitFields {
     ObjectNode readFields(int document, JsonNode source) throws IOException {
         ObjectNode fields = Json.MAPPER.createObjectNode();
         for (Map.Entry<String, DocValueField> entry : docValueFields.entrySet()) {
-            if (!sourceFields.containsKey(entry.getKey())) {
+            if (!rootGroup.fields.containsKey(entry.getKey())) {
                 fields.set(entry.getKey(), readDocValues(entry.getValue(), document));
             }
         }
-        sourceFields.forEach((name, variants) -> {
+        return addSourceFields(rootGroup, source, fields);
+    }
+
+    /** As in Elasticsearch, each nested object has its own entry, with names relative to it. */
+    private ObjectNode addSourceFields(FieldGroup group, JsonNode object, ObjectNode fields) {
+        group.fields.forEach((name, variants) -> {
             if (!variants.isEmpty()) {
-                ArrayNode output = fields.putArray(name);
+                ArrayNode output = fields.putArray(name.substring(group.prefix.length()));
                 variants.getFirst()
                         .values
-                        .extractValues(source)
+                        .extractValues(object, group.prefix)
                         .forEach(value -> appendSourceValue(variants, value, output));
             }
+        });
+        group.children.forEach((path, child) -> {
+            String name = path.substring(group.prefix.length());
+            ArrayNode output = fields.putArray(name);
+            SourceValues.visitNodes(object, name, nested -> addSourceFields(child, nested, output.addObject()));
+            output.removeIf(JsonNode::isEmpty);
         });
         return fields.removeIf(JsonNode::isEmpty);
     }
@@ -131,7 +158,10 @@ final class HitFields {
         for (SourceField variant : variants) {
             FieldKind kind = variant.mapping.kind();
             if (value.asText().length() > variant.mapping.getIgnoreAbove()
-                    || (kind == FieldKind.LONG && variants.size() > 1 && value.isFloatingPointNumber())) {
+                    || (kind == FieldKind.LONG
+                            && value.asDouble() % 1 != 0
+                            && variants.stream()
+                                    .anyMatch(other -> other.mapping.kind().isFloatingPoint()))) {
                 continue;
             }
             try {

@@ -7,6 +7,7 @@ import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Finds the values that a mapped field indexed in a document's source. */
 final class SourceValues {
@@ -27,31 +28,44 @@ final class SourceValues {
     }
 
     List<JsonNode> extractValues(JsonNode source) {
+        return extractValues(source, "");
+    }
+
+    /** Returns the values within {@code object}, the paths of whose members start with {@code prefix}. */
+    List<JsonNode> extractValues(JsonNode object, String prefix) {
         if (mapping.getConstantValue() != null) {
             return List.of(TextNode.valueOf(mapping.getConstantValue()));
         }
         List<JsonNode> values = new ArrayList<>();
-        sourcePaths.forEach(path -> collectValues(source, path, values));
+        for (String path : sourcePaths) {
+            if (path.startsWith(prefix)) {
+                visitNodes(object, path.substring(prefix.length()), node -> collectValue(node, values));
+            }
+        }
         return values;
     }
 
-    /** A key can contain dots, so every split of {@code path} is tried. */
-    private void collectValues(JsonNode node, String path, List<JsonNode> values) {
-        if (node.isArray()) {
-            node.forEach(element -> collectValues(element, path, values));
-        } else if (!path.isEmpty()) {
-            if (node.isObject()) {
-                for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-                    collectValues(node.path(path.substring(0, dot)), path.substring(dot + 1), values);
-                }
-                collectValues(node.path(path), "", values);
-            }
-        } else if (node.isNull()) {
+    private void collectValue(JsonNode node, List<JsonNode> values) {
+        if (node.isNull()) {
             if (mapping.getNullValue() != null) {
                 values.add(TextNode.valueOf(mapping.getNullValue()));
             }
         } else if (node.isValueNode()) {
             values.add(node);
+        }
+    }
+
+    /** Visits the scalars and objects at {@code path}. A key can contain dots, so every split of the path is tried. */
+    static void visitNodes(JsonNode node, String path, Consumer<JsonNode> visitor) {
+        if (node.isArray()) {
+            node.forEach(element -> visitNodes(element, path, visitor));
+        } else if (path.isEmpty()) {
+            visitor.accept(node);
+        } else if (node.isObject()) {
+            for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+                visitNodes(node.path(path.substring(0, dot)), path.substring(dot + 1), visitor);
+            }
+            visitNodes(node.path(path), "", visitor);
         }
     }
 }

@@ -7,13 +7,13 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.DynamicField;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file that makes a snapshot durable.
@@ -25,13 +25,13 @@ import org.apache.lucene.util.FixedBitSet;
 final class CommitFile {
     static final String NAME = "commit";
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private CommitFile() {}
 
     static void writeSnapshot(IndexDirectory directory, IndexSnapshot snapshot) throws IOException {
         WireWriter writer = new WireWriter().writeInt(FORMAT_VERSION).writeLong(snapshot.maxSeqNo);
-        FieldCatalog.writeFields(snapshot.dynamicFields, writer);
+        DynamicField.writeList(snapshot.dynamicFields, writer);
         for (SegmentLeaf segment : snapshot.segments) {
             segment.getInfo().writeTo(writer);
             writer.writeBoolean(segment.hasDeletions());
@@ -43,11 +43,11 @@ final class CommitFile {
         directory.replaceFile(NAME, writer.toByteArray());
     }
 
-    /** Opens the committed snapshot, which is empty if there is no commit. */
-    static IndexSnapshot readSnapshot(IndexDirectory directory, OperationSource source) throws IOException {
+    /** Returns what follows the format version, or null if there is no commit. */
+    static @Nullable WireReader readVerifiedContent(IndexDirectory directory) throws IOException {
         byte[] bytes = directory.readFile(NAME);
         if (bytes == null) {
-            return new IndexSnapshot(List.of(), -1, List.of(), source);
+            return null;
         }
         int length = bytes.length - Integer.BYTES;
         if (length < Integer.BYTES
@@ -55,9 +55,17 @@ final class CommitFile {
                 || LittleEndian.getInt(bytes, length) != Checksums.computeCrc32c(bytes, 0, length)) {
             throw directory.reportCorruption(NAME, "no valid checksum of formatVersion=" + FORMAT_VERSION);
         }
-        WireReader reader = new WireReader(bytes, Integer.BYTES, length - Integer.BYTES);
+        return new WireReader(bytes, Integer.BYTES, length - Integer.BYTES);
+    }
+
+    /** Opens the committed snapshot, which is empty if there is no commit. */
+    static IndexSnapshot readSnapshot(IndexDirectory directory, OperationSource source) throws IOException {
+        WireReader reader = readVerifiedContent(directory);
+        if (reader == null) {
+            return new IndexSnapshot(List.of(), -1, DynamicField.selectUpTo(source.getRecordedFields(), -1), source);
+        }
         long maxSeqNo = reader.readLong();
-        List<FieldMapping> dynamicFields = FieldCatalog.readFields(reader);
+        List<DynamicField> dynamicFields = DynamicField.readList(reader);
         try (SegmentReferences references = new SegmentReferences()) {
             List<SegmentLeaf> segments = new ArrayList<>();
             while (reader.hasRemaining()) {

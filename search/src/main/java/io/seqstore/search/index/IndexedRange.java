@@ -2,8 +2,7 @@ package io.seqstore.search.index;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.DynamicField;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,7 +18,7 @@ public record IndexedRange(
         long lastSeqNo,
         List<SegmentFile> files,
         long[] deletedSeqNos,
-        List<FieldMapping> dynamicFields) {
+        List<DynamicField> dynamicFields) {
 
     public static IndexedRange readFrom(WireReader reader) {
         long firstSeqNo = reader.readVarLong();
@@ -27,13 +26,13 @@ public record IndexedRange(
         List<SegmentFile> files = reader.readList(SegmentFile::readFrom);
         long[] deletedSeqNos = new long[reader.readVarInt()];
         Arrays.setAll(deletedSeqNos, _ -> lastSeqNo - reader.readVarLong());
-        return new IndexedRange(firstSeqNo, lastSeqNo, files, deletedSeqNos, FieldCatalog.readFields(reader));
+        return new IndexedRange(firstSeqNo, lastSeqNo, files, deletedSeqNos, DynamicField.readList(reader));
     }
 
     public void writeTo(WireWriter writer) {
         writer.writeVarLong(firstSeqNo).writeVarLong(lastSeqNo).writeCollection(files, SegmentFile::writeTo);
         writer.writeVarInt(deletedSeqNos.length);
         Arrays.stream(deletedSeqNos).forEach(seqNo -> writer.writeVarLong(lastSeqNo - seqNo));
-        FieldCatalog.writeFields(dynamicFields, writer);
+        DynamicField.writeList(dynamicFields, writer);
     }
 }

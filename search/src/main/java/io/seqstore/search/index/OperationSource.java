@@ -1,6 +1,8 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.search.mapping.IndexingRules;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.Collection;
@@ -17,10 +19,10 @@ public interface OperationSource {
     /** Keeps the versions that are live at {@code seqNo} readable, until the result is closed. */
     Closeable retainHistory(long seqNo);
 
-    Mapping getMapping(long mappingVersion);
+    IndexingRules getRules(long mappingVersion);
 
     Mapping getLatestMapping();
 
-    /** Returns the most dynamic fields that the shard may have. */
-    int getFieldLimit();
+    /** Returns the shard's first dynamic fields, including all whose operations no longer exist. */
+    List<DynamicField> getRecordedFields();
 }

@@ -5,7 +5,7 @@ import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentLeaf;
-import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.DynamicField;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ final class RangeIndexer {
     private static final double TARGET_MEMORY_RATIO = 0.6;
 
     /** The segments of a range, the versions that it superseded, and the dynamic fields at its end. */
-    record Result(List<SegmentLeaf> segments, LongArrayList deletedSeqNos, List<FieldMapping> dynamicFields) {}
+    record Result(List<SegmentLeaf> segments, LongArrayList deletedSeqNos, List<DynamicField> dynamicFields) {}
 
     private final IndexDirectory directory;
     private final OperationSource source;
@@ -50,8 +50,9 @@ final class RangeIndexer {
                 Math.max(Math.round(batchCount), Math.clamp((long) (batchCount * MAX_PARTS_PER_BATCH), 1, threadCount));
         long partLength = Math.ceilDiv(length, partCount);
         List<Part> parts = new ArrayList<>();
+        List<DynamicField> recordedFields = source.getRecordedFields();
         for (long first = base.maxSeqNo + 1; first <= toSeqNo; first += partLength) {
-            parts.add(new Part(first, Math.min(toSeqNo, first + partLength - 1), references));
+            parts.add(new Part(first, Math.min(toSeqNo, first + partLength - 1), recordedFields, references));
         }
         List<Result> results = new TaskExecutor(resources.helpers())
                 .invokeAll(parts.stream()
@@ -59,17 +60,21 @@ final class RangeIndexer {
                         .toList());
         List<SegmentLeaf> segments = new ArrayList<>();
         LongArrayList deletedSeqNos = new LongArrayList();
-        List<FieldMapping> fields = base.dynamicFields;
+        List<DynamicField> fields = base.dynamicFields;
         for (int index = 0; index < parts.size(); index++) {
             Result result = results.get(index);
-            // A part that added no field is what sequential indexing gives. So is the first part that added any.
-            if (result.dynamicFields.size() > base.dynamicFields.size()) {
-                if (fields.size() > base.dynamicFields.size()) {
-                    for (SegmentLeaf discarded : result.segments) {
-                        directory.deleteFile(discarded.getInfo().fileName());
-                    }
-                    result = indexPart(parts.get(index), fields);
+            Part part = parts.get(index);
+            int assumedCount = part.addRecordedFields(base.dynamicFields, part.firstSeqNo - 1)
+                    .size();
+            if (assumedCount == fields.size()) {
+                fields = result.dynamicFields;
+            } else if (result.dynamicFields.size() > assumedCount
+                    || !DynamicField.isIndependentSuffix(fields, assumedCount)) {
+                // The part would have been indexed differently with the fields that its predecessors added.
+                for (SegmentLeaf discarded : result.segments) {
+                    directory.deleteFile(discarded.getInfo().fileName());
                 }
+                result = indexPart(part, fields);
                 fields = result.dynamicFields;
             }
             segments.addAll(result.segments);
@@ -78,18 +83,25 @@ final class RangeIndexer {
         return new Result(segments, deletedSeqNos, fields);
     }
 
-    private record Part(long firstSeqNo, long lastSeqNo, SegmentReferences references) {}
+    private record Part(
+            long firstSeqNo, long lastSeqNo, List<DynamicField> recordedFields, SegmentReferences references) {
+        /** Completes {@code fields} with those of dropped operations up to {@code seqNo}. */
+        List<DynamicField> addRecordedFields(List<DynamicField> fields, long seqNo) {
+            List<DynamicField> recorded = DynamicField.selectUpTo(recordedFields, seqNo);
+            return recorded.size() > fields.size() ? recorded : fields;
+        }
+    }
 
     /** Builds one segment, or several if the memory limit is reached. */
-    private Result indexPart(Part part, List<FieldMapping> initialFields) throws IOException {
+    private Result indexPart(Part part, List<DynamicField> initialFields) throws IOException {
         OperationCursor cursor = new OperationCursor(source, part.firstSeqNo, part.lastSeqNo);
         List<SegmentLeaf> segments = new ArrayList<>();
         LongArrayList deletedSeqNos = new LongArrayList();
-        List<FieldMapping> fields = initialFields;
+        List<DynamicField> fields = initialFields;
         while (cursor.hasOperation()) {
             try (SegmentBuilder builder = new SegmentBuilder(resources.bufferBytes())) {
-                OperationParser parser = new OperationParser(
-                        source::getMapping, fields, source.getFieldLimit(), builder, deletedSeqNos::add);
+                OperationParser parser =
+                        new OperationParser(source::getRules, fields, part.recordedFields, builder, deletedSeqNos::add);
                 long firstSeqNo = cursor.getNextSeqNo();
                 int operationCount = parseOperations(cursor, parser, builder);
                 fields = parser.getDynamicFields();
@@ -102,7 +114,7 @@ final class RangeIndexer {
                 }
             }
         }
-        return new Result(segments, deletedSeqNos, fields);
+        return new Result(segments, deletedSeqNos, part.addRecordedFields(fields, part.lastSeqNo));
     }
 
     private static int parseOperations(OperationCursor cursor, OperationParser parser, SegmentBuilder builder) {

@@ -77,10 +77,10 @@ public final class SearchField {
         return new FieldExistsQuery(getSearchableName());
     }
 
-    /** For TEXT, where it scores by BM25, and for KEYWORD and IP, where the score is constant. */
+    /** For TEXT, KEYWORD and IP. */
     public Query newTermQuery(BytesRef term) {
         Query query = new TermQuery(new Term(getSearchableName(), term));
-        return getKind() == FieldKind.TEXT ? query : new ConstantScoreQuery(query);
+        return applyScoring(query);
     }
 
     /** For TEXT, KEYWORD and IP. */
@@ -105,7 +105,7 @@ public final class SearchField {
         for (int index = 0; index < positions.length; index++) {
             builder.add(new Term(getSearchableName(), terms.get(index)), positions[index]);
         }
-        return ExactPhraseQuery.optimizePhrase(builder.build());
+        return applyScoring(ExactPhraseQuery.optimizePhrase(builder.build()));
     }
 
     /** For numeric kinds. Both bounds are inclusive. */
@@ -142,6 +142,10 @@ public final class SearchField {
     /** For numeric kinds: the value range of the leaf and of its blocks. Null if the leaf has no value. */
     public @Nullable DocValuesSkipper getSkipper(LeafReader leaf) throws IOException {
         return leaf.getDocValuesSkipper(indexedName);
+    }
+
+    private Query applyScoring(Query query) {
+        return mapping.isScored() ? query : new ConstantScoreQuery(query);
     }
 
     private String getSearchableName() {

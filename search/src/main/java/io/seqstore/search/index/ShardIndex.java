@@ -4,9 +4,10 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.MergeSelector;
+import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class ShardIndex implements Closeable {
     private final RangeIndexer rangeIndexer;
     private final SnapshotStore store;
     private final IndexMerger merger;
+    private Mapping catalogMapping = Mapping.EMPTY;
     private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, List.of());
 
     /** Opens the last commit in {@code path}, or an empty index. The directory is created when it is first needed. */
@@ -45,6 +48,10 @@ public final class ShardIndex implements Closeable {
 
     public long getIndexedSeqNo() {
         return store.peekSnapshot().maxSeqNo;
+    }
+
+    public List<DynamicField> getDynamicFields() {
+        return store.peekSnapshot().dynamicFields;
     }
 
     public long getCommittedSeqNo() {
@@ -75,9 +82,12 @@ public final class ShardIndex implements Closeable {
     public synchronized SearchView acquireView() {
         Mapping mapping = source.getLatestMapping();
         IndexSnapshot acquired = store.acquireSnapshot();
-        if (!mapping.equals(catalog.getMapping())
+        if (!mapping.equals(catalogMapping)
                 || acquired.dynamicFields.size() != catalog.getDynamicFields().size()) {
-            catalog = new FieldCatalog(mapping, acquired.dynamicFields);
+            catalogMapping = mapping;
+            catalog = new FieldCatalog(
+                    mapping,
+                    acquired.dynamicFields.stream().map(DynamicField::mapping).toList());
         }
         long nowNanos = System.nanoTime();
         acquired.segments.forEach(segment -> segment.expireOldVerification(nowNanos));
@@ -144,6 +154,26 @@ public final class ShardIndex implements Closeable {
         store.commit();
     }
 
+    /**
+     * Verifies every checksum. It holds one segment at a time and no history, because it can take hours.
+     *
+     * @param progressListener receives the byte count of each read
+     */
+    public void scrubFiles(LongConsumer progressListener) throws IOException {
+        var _ = CommitFile.readVerifiedContent(directory);
+        for (SegmentInfo info :
+                store.peekSnapshot().segments.stream().map(SegmentLeaf::getInfo).toList()) {
+            // A deletion replaces the reader, so it is looked up just before its use.
+            for (SegmentLeaf segment : store.peekSnapshot().getSegmentsWithin(info.firstSeqNo(), info.lastSeqNo())) {
+                if (segment.tryIncRef()) {
+                    try (Closeable _ = segment::decRef) {
+                        segment.verifyAllPages(progressListener);
+                    }
+                }
+            }
+        }
+    }
+
     /** Returns without waiting for running work, which then fails with status 503. Open views stay usable. */
     @Override
     public void close() throws IOException {
@@ -154,7 +184,7 @@ public final class ShardIndex implements Closeable {
             List<SegmentLeaf> added,
             long[] deletedSeqNos,
             long maxSeqNo,
-            List<FieldMapping> dynamicFields,
+            List<DynamicField> dynamicFields,
             SegmentReferences references)
             throws IOException {
         Arrays.sort(deletedSeqNos);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the mapping of an unmapped value: type detection, then dynamic templates, then Elasticsearch's defaults. */
 public final class DynamicRules {
     private static final List<String> VALUE_TYPES = List.of("string", "long", "double", "boolean", "date");
+    private static final ValueType OBJECT = new ValueType("object", null);
     private static final Set<String> TEMPLATE_PARAMETERS =
             Set.of("mapping match unmatch path_match path_unmatch match_pattern match_mapping_type unmatch_mapping_type"
                     .split(" "));
@@ -82,14 +83,14 @@ public final class DynamicRules {
 
     /** Returns the mapping for a value of {@code valueType} at the unmapped {@code path}. */
     public FieldMapping createField(String path, ValueType valueType) {
-        String name = path.substring(path.lastIndexOf('.') + 1);
-        for (Template template : templates) {
-            if (template.valueType.test(valueType.name) && template.name.test(name) && template.path.test(path)) {
-                return FieldMapping.parse(
-                        path, createDefinition(valueType).setAll(substituteName(template.mapping, name)));
-            }
-        }
         ObjectNode definition = createDefinition(valueType);
+        ObjectNode templateDefinition = findDefinition(path, valueType);
+        if (templateDefinition != null) {
+            if (!templateDefinition.path("type").asText("date").startsWith("date")) {
+                definition.remove("format");
+            }
+            return FieldMapping.parseFieldOrObject(path, definition.setAll(templateDefinition));
+        }
         if (valueType.equals(ValueType.STRING)) {
             definition
                     .putObject("fields")
@@ -98,6 +99,24 @@ public final class DynamicRules {
                     .put("ignore_above", 256);
         }
         return FieldMapping.parse(path, definition);
+    }
+
+    /** Returns what a template makes of an object at the unmapped {@code path}, or null if it is a plain object. */
+    public @Nullable FieldMapping createContainer(String path) {
+        ObjectNode definition = findDefinition(path, OBJECT);
+        return definition == null || definition.isEmpty() || definition.equals(createDefinition(OBJECT))
+                ? null
+                : FieldMapping.parseFieldOrObject(path, createDefinition(OBJECT).setAll(definition));
+    }
+
+    private @Nullable ObjectNode findDefinition(String path, ValueType valueType) {
+        String name = path.substring(path.lastIndexOf('.') + 1);
+        for (Template template : templates) {
+            if (template.valueType.test(valueType.name) && template.name.test(name) && template.path.test(path)) {
+                return substituteName(template.mapping, name);
+            }
+        }
+        return null;
     }
 
     /** Replaces {@code {name}} in copy_to and in the names of multi-fields, where no value can make the mapping invalid. */
@@ -133,30 +152,38 @@ public final class DynamicRules {
         if (!definition.path("mapping").isObject()) {
             throw Mapping.createError("dynamic template [" + name + "] requires the object [mapping]");
         }
-        ObjectNode mapping = definition.get("mapping").deepCopy();
-        String typeName = mapping.path("type").asText();
-        // Objects need no mapping here, and a template without conditions applies only when a bulk item names it.
-        if (typeName.equals("object")
-                || typeName.equals("nested")
-                || definition.size() == 1
-                || definition.path("match_mapping_type").asText().equals("object")) {
+        // A template without conditions applies only when a bulk item names it.
+        if (definition.size() == 1) {
             return;
         }
-        if (typeName.equals("{dynamic_type}")) {
+        ObjectNode mapping = definition.get("mapping").deepCopy();
+        if (mapping.path("type").asText().equals("{dynamic_type}")) {
             mapping.remove("type");
         }
+        Predicate<String> valueTypes =
+                compileCondition(definition, "match_mapping_type", "unmatch_mapping_type", false);
+        // Elasticsearch refuses a document whose value the template cannot hold. Here the template does not match it.
+        // The validation guarantees that a template cannot fail during indexing.
+        if (MappingMerger.isObjectDefinition(mapping)
+                && Mapping.OBJECT_PARAMETERS.stream().anyMatch(mapping::has)) {
+            mapping = createDefinition(OBJECT).setAll((ObjectNode) Mapping.normalizeDefinition(mapping));
+            valueTypes = mapping.path("enabled").asBoolean(true) ? valueTypes.and(OBJECT.name::equals) : valueTypes;
+        } else if (!parseForEachValueType(name, mapping).getFirst().isContainer() && !mapping.isEmpty()) {
+            valueTypes = valueTypes.and(VALUE_TYPES::contains);
+        }
         boolean regex = definition.path("match_pattern").asText().equals("regex");
-        Template template = new Template(
-                compileCondition(definition, "match_mapping_type", "unmatch_mapping_type", false),
+        templates.add(new Template(
+                valueTypes,
                 compileCondition(definition, "match", "unmatch", regex),
                 compileCondition(definition, "path_match", "path_unmatch", regex),
-                mapping);
-        // Validation here guarantees that createField cannot fail during indexing.
-        for (String valueType : VALUE_TYPES) {
-            FieldMapping.parse(
-                    name, createDefinition(new ValueType(valueType, null)).setAll(mapping));
-        }
-        templates.add(template);
+                mapping));
+    }
+
+    private static List<FieldMapping> parseForEachValueType(String name, ObjectNode mapping) {
+        return VALUE_TYPES.stream()
+                .map(valueType -> FieldMapping.parse(
+                        name, createDefinition(new ValueType(valueType, null)).setAll(mapping)))
+                .toList();
     }
 
     private static Predicate<String> compileCondition(

@@ -25,11 +25,12 @@ public final class FieldCatalog {
     private final List<FieldMapping> dynamicFields;
     private final Map<String, List<FieldMapping>> variantsByName = new LinkedHashMap<>();
 
-    public FieldCatalog(Mapping mapping, List<FieldMapping> dynamicFields) {
-        this.mapping = mapping;
+    public FieldCatalog(Mapping explicitMapping, List<FieldMapping> dynamicFields) {
+        mapping = explicitMapping.withContainers(
+                dynamicFields.stream().filter(FieldMapping::isObject).toList());
         this.dynamicFields = List.copyOf(dynamicFields);
         mapping.getFields().forEach(this::addVariant);
-        dynamicFields.forEach(this::addVariant);
+        dynamicFields.stream().filter(field -> !field.isObject()).forEach(this::addVariant);
         mapping.getAliases().forEach((name, target) -> {
             if (variantsByName.containsKey(target)) {
                 variantsByName.put(name, getVariants(target));
@@ -51,16 +52,14 @@ public final class FieldCatalog {
     }
 
     public static void writeFields(List<FieldMapping> fields, WireWriter writer) {
-        writer.writeCollection(
-                fields,
-                (field, output) -> output.writeString(field.name())
-                        .writeString(field.definition().toString()));
+        writer.writeCollection(fields, FieldMapping::writeTo);
     }
 
     public static List<FieldMapping> readFields(WireReader reader) {
-        return reader.readList(input -> FieldMapping.parse(input.readString(), Mapping.readJson(input.readString())));
+        return reader.readList(FieldMapping::readFrom);
     }
 
+    /** Returns the explicit mapping with the objects that dynamic templates defined. */
     public Mapping getMapping() {
         return mapping;
     }

@@ -1,6 +1,8 @@
 package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -9,7 +11,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leaf field, explicit or dynamic.
+ * A leaf field, explicit or dynamic, or an object that a dynamic template defined.
  *
  * @param name the full dotted path
  * @param typeName the Elasticsearch type, such as "integer" or "match_only_text"
@@ -48,6 +50,27 @@ public record FieldMapping(
         return field;
     }
 
+    /** As {@link #parse}, but also accepts an object, which a dynamic template can define. */
+    static FieldMapping parseFieldOrObject(String name, JsonNode definition) {
+        return MappingMerger.isObjectDefinition(definition)
+                ? new FieldMapping(
+                        name,
+                        MappingMerger.getTypeName(definition),
+                        FieldKind.UNINDEXED,
+                        DateFormat.DEFAULT,
+                        List.of(),
+                        definition)
+                : parse(name, definition);
+    }
+
+    static FieldMapping readFrom(WireReader reader) {
+        return parseFieldOrObject(reader.readString(), Mapping.readJson(reader.readString()));
+    }
+
+    void writeTo(WireWriter writer) {
+        writer.writeString(name).writeString(definition.toString());
+    }
+
     private static FieldKind getKind(String name, String typeName) {
         return switch (typeName) {
             case "text", "match_only_text" -> FieldKind.TEXT;
@@ -84,6 +107,9 @@ public record FieldMapping(
             throw Mapping.createError("normalizer " + definition.get("normalizer") + " of field [" + name
                     + "] is not supported, expected \"lowercase\"");
         }
+        if (kind == FieldKind.TEXT && definition.path("index_options").asText().equals("docs")) {
+            throw Mapping.createError("index_options=[docs] of text field [" + name + "] is not supported");
+        }
         if (typeName.equals("scaled_float")
                 && !(definition.path("scaling_factor").asDouble() > 0)) {
             throw Mapping.createError("field [" + name + "] requires a positive [scaling_factor]");
@@ -114,6 +140,25 @@ public record FieldMapping(
     /** Returns whether the value is an object whose leaves are all keywords. */
     public boolean isFlattened() {
         return typeName.equals("flattened") || typeName.equals("flat_object");
+    }
+
+    public boolean isObject() {
+        return MappingMerger.isObjectDefinition(definition);
+    }
+
+    /** Returns whether the field decides what happens to the paths below it. */
+    public boolean isContainer() {
+        return kind == FieldKind.UNINDEXED || isFlattened();
+    }
+
+    /** Returns whether the length of a text lowers its score. */
+    public boolean hasNorms() {
+        return definition.path("norms").asBoolean(true);
+    }
+
+    /** Returns whether a matching term scores by BM25 and not by a constant. */
+    public boolean isScored() {
+        return typeName.equals("text");
     }
 
     /** Returns whether the field has the lowercase normalizer. */

@@ -2,9 +2,11 @@ package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,16 +14,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The validated explicit mapping of an index. Immutable. Invalid input throws a status 400 {@link StoreException}. */
 public final class Mapping {
-    private static final Set<String> OBJECT_PARAMETERS = Set.of(
-            "type properties dynamic enabled subobjects priority time_series_dimension include_in_parent include_in_root"
-                    .split(" "));
+    /** The dynamic fields of a snapshot's index, so that the restored documents get the types that they had. */
+    private static final String RESTORED_FIELDS = "_restored_fields";
+
+    static final Set<String> OBJECT_PARAMETERS =
+            Set.of("type properties dynamic enabled subobjects include_in_parent include_in_root".split(" "));
     private static final Set<String> ROOT_PARAMETERS =
             Set.of(("properties dynamic enabled subobjects dynamic_templates "
-                            + "date_detection numeric_detection dynamic_date_formats _meta _source _routing _data_stream_timestamp")
+                            + "date_detection numeric_detection dynamic_date_formats _meta _source _routing _data_stream_timestamp "
+                            + RESTORED_FIELDS)
                     .split(" "));
 
     /** The most components of a field's path. It keeps a rendered mapping within the JSON nesting limit. */
@@ -34,6 +40,10 @@ public final class Mapping {
     private final Map<String, FieldMapping> fields = new LinkedHashMap<>();
     private final Map<String, String> aliases = new HashMap<>();
     private final Map<String, ObjectMode> objectModes = new HashMap<>();
+    /** Whether the values of each nested object are also those of the root document. */
+    private final Map<String, Boolean> nestedInclusions = new HashMap<>();
+
+    private final List<FieldMapping> restoredFields = new ArrayList<>();
     private final ObjectMode rootMode;
 
     private Mapping(ObjectNode root) {
@@ -41,6 +51,7 @@ public final class Mapping {
         validateParameters(root, ROOT_PARAMETERS, "the root mapping");
         JsonNode source = root.path("_source");
         if (!source.path("enabled").asBoolean(true)
+                || source.path("mode").asText().equals("disabled")
                 || !source.path("includes").isEmpty()
                 || !source.path("excludes").isEmpty()) {
             throw createError("_source=" + source + " is not supported: the whole source is always stored");
@@ -55,6 +66,30 @@ public final class Mapping {
                 throw createError("alias [" + name + "] has path=[" + target + "], which is not a mapped field");
             }
         });
+        Stream.concat(fields.keySet().stream(), objectModes.keySet().stream())
+                .filter(Mapping::exceedsMaxDepth)
+                .findFirst()
+                .ifPresent(path -> {
+                    throw createError("field [" + path + "] is nested more than " + MAX_DEPTH + " levels deep");
+                });
+        root.path(RESTORED_FIELDS)
+                .forEach(entry -> entry.forEachEntry((name, definition) ->
+                        restoredFields.add(FieldMapping.parseFieldOrObject(name, normalizeDefinition(definition)))));
+    }
+
+    private Mapping(Mapping base, List<FieldMapping> containers) {
+        root = base.root;
+        dynamicRules = base.dynamicRules;
+        rootMode = base.rootMode;
+        fields.putAll(base.fields);
+        aliases.putAll(base.aliases);
+        objectModes.putAll(base.objectModes);
+        nestedInclusions.putAll(base.nestedInclusions);
+        for (FieldMapping container : containers) {
+            if (!isDefined(container.name())) {
+                addProperty(container.name(), container.definition(), getObjectMode(container.name()));
+            }
+        }
     }
 
     public static Mapping parse(String json) {
@@ -80,16 +115,34 @@ public final class Mapping {
         return new Mapping(merged);
     }
 
+    /** Returns a mapping in which the dynamic {@code containers} act as if they were explicit. Its JSON is unchanged. */
+    public Mapping withContainers(List<FieldMapping> containers) {
+        return containers.isEmpty() ? this : new Mapping(this, containers);
+    }
+
+    /** Returns the JSON of an index whose shards all start with {@code dynamicFields}. */
+    public ObjectNode toRestorableJson(List<FieldMapping> dynamicFields) {
+        ObjectNode json = toJson();
+        ArrayNode entries = json.putArray(RESTORED_FIELDS);
+        dynamicFields.forEach(field -> entries.addObject().set(field.name(), field.definition()));
+        return json;
+    }
+
+    /** Returns the fields that were passed to {@link #toRestorableJson}. */
+    public List<FieldMapping> getRestoredFields() {
+        return Collections.unmodifiableList(restoredFields);
+    }
+
     /** Returns a copy of the normalized JSON. */
     public ObjectNode toJson() {
-        return root.deepCopy();
+        return root.deepCopy().without(RESTORED_FIELDS);
     }
 
     /** Returns the JSON with {@code dynamicFields} added. Of conflicting definitions, the first is shown. */
     public ObjectNode toJson(Collection<FieldMapping> dynamicFields) {
         ObjectNode json = toJson();
         dynamicFields.forEach(field -> MappingMerger.KEEP.mergeProperty(json, field.name(), field.definition()));
-        MappingMerger.sortProperties(json);
+        MappingMerger.normalizeProperties(json);
         return json;
     }
 
@@ -115,26 +168,45 @@ public final class Mapping {
         return objectModes.containsKey(path) && !fields.containsKey(path);
     }
 
+    /** Returns whether {@code path} is a field, an object or an alias, or lies below a field. */
+    public boolean isDefined(String path) {
+        return fields.containsKey(path)
+                || objectModes.containsKey(path)
+                || aliases.containsKey(path)
+                || findEnclosingField(path) != null;
+    }
+
+    public boolean isNested(String path) {
+        return nestedInclusions.containsKey(path);
+    }
+
+    /** Returns the innermost nested object above {@code path}, or "" if there is none. */
+    public String getNestedPath(String path) {
+        return findAncestor(getParentPath(path), nestedInclusions);
+    }
+
+    /** Returns whether only a {@code nested} query could see the values at {@code path}. */
+    public boolean isHiddenByNesting(String path) {
+        return !nestedInclusions.getOrDefault(getNestedPath(path), true);
+    }
+
     /** Returns the mode of the object at {@code path}, or else of its nearest mapped ancestor. The root is "". */
     public ObjectMode getObjectMode(String path) {
-        for (String ancestor = path; !ancestor.isEmpty(); ancestor = getParentPath(ancestor)) {
-            ObjectMode mode = objectModes.get(ancestor);
-            if (mode != null) {
-                return mode;
-            }
-        }
-        return rootMode;
+        return objectModes.getOrDefault(findAncestor(path, objectModes), rootMode);
     }
 
     /** Returns the leaf field whose path is a proper prefix of {@code path}. */
     public @Nullable FieldMapping findEnclosingField(String path) {
-        for (String ancestor = getParentPath(path); !ancestor.isEmpty(); ancestor = getParentPath(ancestor)) {
-            FieldMapping field = fields.get(ancestor);
-            if (field != null) {
-                return field;
-            }
+        return fields.get(findAncestor(getParentPath(path), fields));
+    }
+
+    /** Returns the longest of {@code path} and its ancestors that is a key of {@code definitions}, or "". */
+    private static String findAncestor(String path, Map<String, ?> definitions) {
+        String ancestor = path;
+        while (!ancestor.isEmpty() && !definitions.containsKey(ancestor)) {
+            ancestor = getParentPath(ancestor);
         }
-        return null;
+        return ancestor;
     }
 
     public static boolean exceedsMaxDepth(String path) {
@@ -147,21 +219,29 @@ public final class Mapping {
 
     private ObjectMode addObject(String prefix, JsonNode object, ObjectMode inheritedMode) {
         ObjectMode mode = parseMode(object, inheritedMode);
-        object.path("properties").forEachEntry((name, definition) -> {
-            String path = prefix + name;
-            if (exceedsMaxDepth(path)) {
-                throw createError("field [" + path + "] is nested more than " + MAX_DEPTH + " levels deep");
-            }
-            if (MappingMerger.isObjectDefinition(definition)) {
-                validateParameters(definition, OBJECT_PARAMETERS, "object [" + path + "]");
-                objectModes.put(path, addObject(path + ".", definition, mode));
-            } else if (definition.get("type").asText().equals("alias")) {
-                aliases.put(path, definition.path("path").asText());
-            } else {
-                addField(FieldMapping.parse(path, definition), mode);
-            }
-        });
+        if (!object.path("subobjects").asText("true").equals("true")) {
+            throw createError("subobjects=" + object.get("subobjects") + " is not supported");
+        }
+        object.path("properties").forEachEntry((name, definition) -> addProperty(prefix + name, definition, mode));
         return mode;
+    }
+
+    private void addProperty(String path, JsonNode definition, ObjectMode parentMode) {
+        String typeName = MappingMerger.getTypeName(definition);
+        if (typeName.equals("nested")) {
+            nestedInclusions.put(
+                    path,
+                    definition.path("include_in_root").asBoolean()
+                            || (definition.path("include_in_parent").asBoolean() && !isHiddenByNesting(path)));
+        }
+        if (MappingMerger.isObjectDefinition(definition)) {
+            validateParameters(definition, OBJECT_PARAMETERS, "object [" + path + "]");
+            objectModes.put(path, addObject(path + ".", definition, parentMode));
+        } else if (typeName.equals("alias")) {
+            aliases.put(path, definition.path("path").asText());
+        } else {
+            addField(FieldMapping.parse(path, definition), parentMode);
+        }
     }
 
     private void addField(FieldMapping field, ObjectMode parentMode) {
@@ -183,12 +263,18 @@ public final class Mapping {
         String dynamic = object.path("dynamic").asText();
         return switch (dynamic) {
             case "" -> inheritedMode;
-            case "true", "runtime" -> ObjectMode.DYNAMIC;
+            case "true" -> ObjectMode.DYNAMIC;
             case "false" -> ObjectMode.STATIC;
             case "strict" -> ObjectMode.STRICT;
-            default ->
-                throw createError("dynamic=[" + dynamic + "] is invalid, expected true, false, strict or runtime");
+            default -> throw createError("dynamic=[" + dynamic + "] is not supported, expected true, false or strict");
         };
+    }
+
+    /** Validates the definition of a field or object, and expands the dotted names of its properties. */
+    static JsonNode normalizeDefinition(JsonNode definition) {
+        ObjectNode json = Json.MAPPER.createObjectNode();
+        json.putObject("properties").set("*", definition);
+        return parse(json).root.path("properties").path("*");
     }
 
     static JsonNode readJson(String json) {

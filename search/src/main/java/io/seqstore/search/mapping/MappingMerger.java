@@ -19,28 +19,38 @@ enum MappingMerger {
     /** The definitions must be compatible. */
     UPDATE;
 
-    private static final Set<String> OBJECT_TYPES = Set.of("object", "nested", "passthrough");
+    private static final Set<String> OBJECT_TYPES = Set.of("object", "nested");
+    private static final Map<String, String> FINAL_OBJECT_DEFAULTS =
+            Map.of("type", "object", "enabled", "true", "include_in_parent", "false", "include_in_root", "false");
     private static final Set<String> UPDATABLE_PARAMETERS = Set.of(
-            "fields ignore_above ignore_malformed meta search_analyzer coerce copy_to eager_global_ordinals fielddata norms path"
+            "fields ignore_above ignore_malformed meta search_analyzer coerce copy_to eager_global_ordinals fielddata path"
                     .split(" "));
 
     static boolean isObjectDefinition(JsonNode definition) {
-        return OBJECT_TYPES.contains(definition.path("type").asText("object"));
+        return OBJECT_TYPES.contains(getTypeName(definition));
     }
 
-    static void sortProperties(JsonNode object) {
+    static String getTypeName(JsonNode definition) {
+        return definition.path("type").asText("object");
+    }
+
+    /** Sorts the properties, and omits the type that they imply, as Elasticsearch does. */
+    static void normalizeProperties(JsonNode object) {
         if (object.get("properties") instanceof ObjectNode properties) {
+            if (getTypeName(object).equals("object")) {
+                ((ObjectNode) object).remove("type");
+            }
             Map<String, JsonNode> sorted = new TreeMap<>();
             properties.forEachEntry(sorted::put);
             properties.removeAll().setAll(sorted);
-            properties.forEach(MappingMerger::sortProperties);
+            properties.forEach(MappingMerger::normalizeProperties);
         }
     }
 
     void mergeRoot(ObjectNode target, JsonNode source) {
         if (!source.isMissingNode() && !source.isNull()) {
             mergeObject(target, "mappings", source.size() == 1 && source.has("_doc") ? source.get("_doc") : source);
-            sortProperties(target);
+            normalizeProperties(target);
         }
     }
 
@@ -83,10 +93,11 @@ enum MappingMerger {
             } else if (key.equals("dynamic_templates")) {
                 mergeTemplates(target, value);
             } else if (this == UPDATE
-                    && key.equals("enabled")
-                    && target.path(key).asBoolean(true) != value.asBoolean()) {
-                throw StoreException.ofIllegalArgument("parameter [enabled] of [" + name + "] cannot be changed");
-            } else {
+                    && FINAL_OBJECT_DEFAULTS.containsKey(key)
+                    && !target.path(key).asText(FINAL_OBJECT_DEFAULTS.get(key)).equals(value.asText())) {
+                throw StoreException.ofIllegalArgument(
+                        "parameter [" + key + "] of [" + name + "] cannot be changed to [" + value.asText() + "]");
+            } else if (this != KEEP || !target.has(key)) {
                 target.set(key, value.deepCopy());
             }
         });
@@ -113,8 +124,8 @@ enum MappingMerger {
         existing.fieldNames().forEachRemaining(keys::add);
         update.fieldNames().forEachRemaining(keys::add);
         keys.removeAll(UPDATABLE_PARAMETERS);
-        String existingType = existing.path("type").asText("object");
-        String updatedType = update.path("type").asText("object");
+        String existingType = getTypeName(existing);
+        String updatedType = getTypeName(update);
         if (!existingType.equals(updatedType)) {
             throw StoreException.ofIllegalArgument("mapper [" + name + "] cannot be changed from type [" + existingType
                     + "] to [" + updatedType + "]");

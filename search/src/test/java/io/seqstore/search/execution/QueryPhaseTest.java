@@ -8,6 +8,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.search.aggregation.RenderContext;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.index.SearchView;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueryPhaseTest {
     private static final long BUDGET_BYTES = 10 << 20;
     private static final IndexMetadata INDEX =
-            new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of("{}"));
+            new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of(new MappingVersion("{}", 1000)));
 
     @TempDir
     Path directory;

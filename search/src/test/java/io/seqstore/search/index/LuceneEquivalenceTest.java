@@ -68,7 +68,8 @@ class LuceneEquivalenceTest {
     private static DirectoryReader indexWithLucene(MemoryOperationSource history) throws IOException {
         LuceneDocumentSink sink = new LuceneDocumentSink(new ByteBuffersDirectory(), 256 << 20);
         sink.getWriter().getConfig().setMergePolicy(new LogDocMergePolicy());
-        OperationParser parser = new OperationParser(history::getMapping, List.of(), 1000, sink, sink::deleteDocument);
+        OperationParser parser =
+                new OperationParser(history::getRules, List.of(), List.of(), sink, sink::deleteDocument);
         new OperationCursor(history, 0, history.getMaxSeqNo()).parseRemainingOperations(parser);
         sink.getWriter().forceMerge(1);
         return DirectoryReader.open(sink.getWriter());

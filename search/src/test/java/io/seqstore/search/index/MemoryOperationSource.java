@@ -7,30 +7,49 @@ import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.search.mapping.IndexingRules;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** A shard's history in memory, without gaps. */
+/** A shard's history in memory. */
 public final class MemoryOperationSource implements OperationSource {
+    public static final int FIELD_LIMIT = 1000;
+
     private static final int MAX_BATCH_OPERATIONS = 500;
 
     private record Entry(Operation operation, String source, int mappingVersion) {}
 
-    private final List<Mapping> mappings = new ArrayList<>();
+    private final List<IndexingRules> rules = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, Long> liveSeqNos = new HashMap<>();
+    private final Set<Long> droppedSeqNos = new HashSet<>();
+    private List<DynamicField> recordedFields = List.of();
 
     public MemoryOperationSource(String mappingJson) {
         addMapping(Mapping.parse(mappingJson));
     }
 
     public void addMapping(Mapping mapping) {
-        mappings.add(mapping);
+        addRules(new IndexingRules(mapping, FIELD_LIMIT, false));
+    }
+
+    public void addRules(IndexingRules newRules) {
+        rules.add(newRules);
+    }
+
+    /** Drops every superseded version and tombstone, and records {@code fields} as compaction does. */
+    public void compactHistory(List<DynamicField> fields) {
+        recordedFields = fields;
+        entries.forEach(entry -> droppedSeqNos.add(entry.operation.seqNo()));
+        liveSeqNos.values().forEach(droppedSeqNos::remove);
     }
 
     /** Appends an index operation, or a delete if {@code source} is null, and returns its sequence number. */
@@ -47,7 +66,7 @@ public final class MemoryOperationSource implements OperationSource {
                 previousSeqNo == null ? Operation.NO_SEQ_NO : previousSeqNo,
                 new RequestId(0, 0),
                 0);
-        entries.add(new Entry(operation, source == null ? "" : source, mappings.size() - 1));
+        entries.add(new Entry(operation, source == null ? "" : source, rules.size() - 1));
         return seqNo;
     }
 
@@ -65,13 +84,17 @@ public final class MemoryOperationSource implements OperationSource {
 
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
-        if (fromSeqNo >= entries.size()) {
+        List<Entry> remaining = entries.subList((int) Math.min(fromSeqNo, entries.size()), entries.size()).stream()
+                .filter(entry -> !droppedSeqNos.contains(entry.operation.seqNo()))
+                .limit(MAX_BATCH_OPERATIONS)
+                .toList();
+        if (remaining.isEmpty()) {
             return List.of();
         }
-        int mappingVersion = entries.get((int) fromSeqNo).mappingVersion;
+        int mappingVersion = remaining.getFirst().mappingVersion;
         BatchBuilder builder = new BatchBuilder(1, mappingVersion);
-        for (Entry entry : entries.subList((int) fromSeqNo, entries.size())) {
-            if (entry.mappingVersion != mappingVersion || builder.getOperationCount() == MAX_BATCH_OPERATIONS) {
+        for (Entry entry : remaining) {
+            if (entry.mappingVersion != mappingVersion) {
                 break;
             }
             byte[] bytes = entry.source.getBytes(UTF_8);
@@ -102,17 +125,17 @@ public final class MemoryOperationSource implements OperationSource {
     }
 
     @Override
-    public Mapping getMapping(long mappingVersion) {
-        return mappings.get((int) mappingVersion);
+    public IndexingRules getRules(long mappingVersion) {
+        return rules.get((int) mappingVersion);
     }
 
     @Override
     public Mapping getLatestMapping() {
-        return mappings.getLast();
+        return rules.getLast().mapping();
     }
 
     @Override
-    public int getFieldLimit() {
-        return 1000;
+    public List<DynamicField> getRecordedFields() {
+        return recordedFields;
     }
 }

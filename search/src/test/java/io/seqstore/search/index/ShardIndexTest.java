@@ -7,6 +7,8 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.IndexingRules;
+import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +30,8 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IORunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardIndexTest {
     private final Random random = new Random(1);
@@ -110,8 +114,40 @@ class ShardIndexTest {
             parallel.indexOperations(history.getMaxSeqNo());
 
             assertThat(countDocumentsByField(parallel))
-                    .hasSize(history.getFieldLimit())
+                    .hasSize(MemoryOperationSource.FIELD_LIMIT)
                     .isEqualTo(countDocumentsByField(sequential));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rebuildsTheSameFieldsFromCompactedHistory(boolean singleShard) throws IOException {
+        Mapping mapping = Mapping.parse("""
+                {"dynamic_templates":[{"a":{"match":"*1","mapping":{"enabled":false}}},
+                  {"b":{"match":"*2","match_mapping_type":"object","mapping":{"type":"nested"}}},
+                  {"c":{"match":"*3","match_mapping_type":"string","mapping":{"type":"flattened"}}}]}""");
+        List<String> values = List.of("1", "1.5", "\"x\"", "\"7\"", "true", "\"2027-01-01\"", "{\"m\":1}", "{\"\":1}");
+        try (ShardIndex original = openIndex("original");
+                ShardIndex rebuilt = openIndex("rebuilt")) {
+            for (int number = 0; number < 6_000; number++) {
+                if (number % 100 == 0) {
+                    original.indexOperations(history.getMaxSeqNo());
+                    history.addRules(new IndexingRules(mapping, number / 40 + random.nextInt(20), singleShard));
+                }
+                history.appendOperation(
+                        "id" + random.nextInt(3_000),
+                        "{\"f%d\":%s}"
+                                .formatted(random.nextInt(1 + number / 50), values.get(random.nextInt(values.size()))));
+            }
+            original.indexOperations(history.getMaxSeqNo());
+
+            history.compactHistory(original.getDynamicFields());
+            rebuilt.indexOperations(history.getMaxSeqNo());
+
+            assertThat(rebuilt.getDynamicFields()).isEqualTo(original.getDynamicFields());
+            assertThat(countDocumentsByField(rebuilt))
+                    .hasSizeGreaterThan(100)
+                    .isEqualTo(countDocumentsByField(original));
         }
     }
 
@@ -236,6 +272,12 @@ class ShardIndexTest {
                                 file,
                                 offset)
                         .isInstanceOf(CorruptDataException.class);
+                assertThatThrownBy(() -> {
+                            try (ShardIndex index = openIndex("copy")) {
+                                index.scrubFiles(_ -> {});
+                            }
+                        })
+                        .isInstanceOf(CorruptDataException.class);
                 bytes[offset] ^= 4;
             }
             Files.write(file, bytes);
@@ -302,8 +344,10 @@ class ShardIndexTest {
         List<String> counts = new ArrayList<>();
         try (SearchView view = index.acquireView()) {
             for (FieldMapping field : view.getCatalog().getDynamicFields()) {
-                counts.add(field.getIndexedName() + "="
-                        + view.getSearcher().count(new SearchField(field).newExistsQuery()));
+                if (field.isSearchable()) {
+                    counts.add(field.getIndexedName() + "="
+                            + view.getSearcher().count(new SearchField(field).newExistsQuery()));
+                }
             }
         }
         return counts;

@@ -81,6 +81,12 @@ class MappingTest {
             {'properties':{'_id':{'type':'long'}}} | metadata
             {'properties':[]} | must be an object
             {'_source':{'enabled':false}} | _source
+            {'properties':{'a':{'type':'nested'}}} | [type] of [a] cannot be changed
+            {'properties':{'c':{'type':'passthrough'}}} | [passthrough]
+            {'properties':{'c':{'type':'text','index_options':'docs'}}} | index_options
+            {'subobjects':false} | subobjects
+            {'dynamic':'runtime'} | dynamic=[runtime]
+            {'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'object','dynamic':'x'}}}]} | dynamic=[x]
             {'runtime':{}} | [runtime]
             {'enabled':false} | [enabled]
             {'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'join'}}}]} | [join]

@@ -34,6 +34,7 @@ public final class Compaction {
 
     private final FileSet input;
     private final long limitSeqNo;
+    private final byte[] derivedSummary;
     private final Runnable cancellationCheck;
     private final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
     private final List<Segment> outputSegments = new ArrayList<>();
@@ -42,9 +43,10 @@ public final class Compaction {
     private @Nullable IdRun outputRun;
 
     /** @param cancellationCheck called often; it throws to abandon the work */
-    public Compaction(FileSet input, long limitSeqNo, Runnable cancellationCheck) {
+    public Compaction(FileSet input, long limitSeqNo, byte[] derivedSummary, Runnable cancellationCheck) {
         this.input = input;
         this.limitSeqNo = limitSeqNo;
+        this.derivedSummary = derivedSummary;
         this.cancellationCheck = cancellationCheck;
     }
 
@@ -119,7 +121,9 @@ public final class Compaction {
                         .toList(),
                 current.withRun(input.runs(), requireNonNull(outputRun)).runs(),
                 limitSeqNo,
-                Math.max(input.unreplayableSeqNo(), droppedSeqNos.last()));
+                Math.max(input.unreplayableSeqNo(), droppedSeqNos.last()),
+                input.forgottenRequestMillis(),
+                derivedSummary);
     }
 
     private void rewriteSegments(List<Segment> segments, CopyDirectory directory, int segmentBytes) throws IOException {

@@ -14,9 +14,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The data files of a copy at one moment, oldest first, with the limits that compaction left. */
-public record FileSet(List<Segment> segments, List<IdRun> runs, long compactedSeqNo, long unreplayableSeqNo) {
-    public static final FileSet EMPTY = new FileSet(List.of(), List.of(), -1, -1);
+/** The data files of a copy at one moment, oldest first, with the limits and the summary that compaction left. */
+public record FileSet(
+        List<Segment> segments,
+        List<IdRun> runs,
+        long compactedSeqNo,
+        long unreplayableSeqNo,
+        long forgottenRequestMillis,
+        byte[] derivedSummary) {
+    public static final FileSet EMPTY = new FileSet(List.of(), List.of(), -1, -1, -1, new byte[0]);
 
     /** Receives batches in sequence order. */
     @FunctionalInterface
@@ -31,13 +37,18 @@ public record FileSet(List<Segment> segments, List<IdRun> runs, long compactedSe
                 reader.readList(entry -> new Segment(directory, SegmentInfo.readFrom(entry))),
                 reader.readList(entry -> new IdRun(directory, IdRunInfo.readFrom(entry))),
                 reader.readLong(),
-                reader.readLong());
+                reader.readLong(),
+                reader.readLong(),
+                reader.readByteArray());
     }
 
     public void writeTo(WireWriter writer) {
         writer.writeCollection(segments, (segment, entry) -> segment.getInfo().writeTo(entry));
         writer.writeCollection(runs, (run, entry) -> run.getInfo().writeTo(entry));
-        writer.writeLong(compactedSeqNo).writeLong(unreplayableSeqNo);
+        writer.writeLong(compactedSeqNo)
+                .writeLong(unreplayableSeqNo)
+                .writeLong(forgottenRequestMillis)
+                .writeByteArray(derivedSummary);
     }
 
     public List<DataFile> getFiles() {
@@ -55,7 +66,8 @@ public record FileSet(List<Segment> segments, List<IdRun> runs, long compactedSe
     }
 
     public FileSet withSegments(List<Segment> newSegments) {
-        return new FileSet(newSegments, runs, compactedSeqNo, unreplayableSeqNo);
+        return new FileSet(
+                newSegments, runs, compactedSeqNo, unreplayableSeqNo, forgottenRequestMillis, derivedSummary);
     }
 
     /** Replaces the adjacent {@code oldRuns} with {@code run}, or appends it if there are none. */
@@ -63,7 +75,13 @@ public record FileSet(List<Segment> segments, List<IdRun> runs, long compactedSe
         List<IdRun> newRuns = new ArrayList<>(runs);
         newRuns.add(oldRuns.isEmpty() ? runs.size() : runs.indexOf(oldRuns.getFirst()), run);
         newRuns.removeAll(oldRuns);
-        return new FileSet(segments, List.copyOf(newRuns), compactedSeqNo, unreplayableSeqNo);
+        return new FileSet(
+                segments,
+                List.copyOf(newRuns),
+                compactedSeqNo,
+                unreplayableSeqNo,
+                forgottenRequestMillis,
+                derivedSummary);
     }
 
     /** Returns the index of the first segment that ends at or after {@code seqNo}, or the segment count. */

@@ -7,6 +7,9 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +37,7 @@ class SearchIndexIT {
                 .withSetting("cluster.rebalance.delay", "-1")
                 .withSetting("indexing.memory_limit", "1mb")
                 .withSetting("indexing.max_delay", "1s")
+                .withSetting("storage.scrub.interval", "500ms")
                 .start();
         cluster.getClient()
                 .put("/logs", "{\"settings\":{\"number_of_shards\":1}}")
@@ -72,14 +77,7 @@ class SearchIndexIT {
     @Test
     void rebuildsDamagedIndicesFromCompactedHistory() throws Exception {
         writeDocuments(10);
-        Polling.waitUntil("both replicas have compacted their history", () -> {
-            cluster.getClient().post("/logs/_forcemerge").requireSuccess();
-            return replicas.stream()
-                    .allMatch(replica -> cluster.getClient()
-                                    .get("/logs/_operations?shard=0&from_seq_no=0&preference=_only_nodes:" + replica)
-                                    .status()
-                            == 410);
-        });
+        waitForCompaction(replicas);
         cluster.killNodes(replicas.toArray(String[]::new));
         assertThat(listSegments(replicas.getFirst())).isNotEmpty().allMatch(File::delete);
         assertThat(listSegments(replicas.getLast())).isNotEmpty();
@@ -94,9 +92,49 @@ class SearchIndexIT {
         writeDocuments(3);
 
         cluster.getDataNodeNames().forEach(this::assertSearchResult);
-        for (String replica : replicas) {
-            assertThat(cluster.readLog(replica)).contains("failed and will be rebuilt");
+        assertThat(replicas).allMatch(this::hasReportedDamage);
+    }
+
+    @Test
+    void keepsDynamicFieldsThroughCompactionFileCopyAndALimitChange() throws Exception {
+        JsonClient client = cluster.getClient();
+        client.put("/logs/_settings", Map.of("index.mapping.total_fields.limit", 2))
+                .requireSuccess();
+        client.put("/logs/_doc/1", "{\"value\":1.5,\"obsolete\":1}").requireSuccess();
+        client.put("/logs/_doc/2", "{\"value\":[2,2.5],\"late\":1}").requireSuccess();
+        client.delete("/logs/_doc/1").requireSuccess();
+        client.put("/logs/_settings", Map.of("index.mapping.total_fields.limit", 3))
+                .requireSuccess();
+        client.put("/logs/_doc/3", "{\"late\":10}").requireSuccess();
+        waitForCompaction(cluster.getDataNodeNames());
+
+        cluster.killNodes(replicas.getFirst());
+        IOUtils.rm(cluster.getNode(replicas.getFirst()).getDataDirectory());
+        cluster.startNodes(replicas.getFirst());
+        cluster.waitForGreen();
+
+        for (String nodeName : cluster.getDataNodeNames()) {
+            JsonNode response = searchNode(nodeName, """
+                    {"aggs":{"value":{"sum":{"field":"value"}},"late":{"sum":{"field":"late"}}}}""");
+            assertThat(response.at("/aggregations/value/value").asDouble()).isEqualTo(4.5);
+            assertThat(response.at("/aggregations/late/value").asDouble()).isEqualTo(10);
         }
+    }
+
+    @Test
+    void scrubRebuildsAnIndexThatNoSearchReads() throws Exception {
+        writeDocuments(1);
+        cluster.getClient().post("/logs/_forcemerge").requireSuccess();
+        try (RandomAccessFile segment =
+                new RandomAccessFile(listSegments(primary).getFirst(), "rw")) {
+            int firstByte = segment.read();
+            segment.seek(0);
+            segment.write(firstByte ^ 1);
+        }
+
+        Polling.waitUntil("the scrub reports the damage", () -> hasReportedDamage(primary));
+
+        assertSearchResult(primary);
     }
 
     @Test
@@ -118,6 +156,34 @@ class SearchIndexIT {
         JsonNode page = client.post("/_search/scroll", Map.of("scroll", "1m", "scroll_id", scrollId))
                 .requireSuccess();
         assertThat(page.findValuesAsText("_id")).containsExactly("c");
+    }
+
+    private void waitForCompaction(List<String> nodeNames) {
+        Polling.waitUntil(nodeNames + " have compacted their history", () -> {
+            cluster.getClient().post("/logs/_forcemerge").requireSuccess();
+            return nodeNames.stream()
+                    .allMatch(nodeName -> cluster.getClient()
+                                    .get("/logs/_operations?shard=0&from_seq_no=0&preference=_only_nodes:" + nodeName)
+                                    .status()
+                            == 410);
+        });
+    }
+
+    private JsonNode searchNode(String nodeName, String search) {
+        return Polling.retryUntilSuccess("search on " + nodeName, () -> {
+            cluster.getClient().post("/logs/_refresh").requireSuccess();
+            return cluster.getClient()
+                    .post("/logs/_search?allow_partial_search_results=false&preference=_only_nodes:" + nodeName, search)
+                    .requireSuccess();
+        });
+    }
+
+    private boolean hasReportedDamage(String nodeName) {
+        try {
+            return cluster.readLog(nodeName).contains("failed and will be rebuilt");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private List<String> listSegmentNames(String nodeName) {
@@ -161,12 +227,7 @@ class SearchIndexIT {
     private void assertSearchResult(String nodeName) {
         String search = """
                 {"size":0,"track_total_hits":true,"query":{"match":{"message":"done"}},"aggs":{"total":{"sum":{"field":"value"}}}}""";
-        JsonNode response = Polling.retryUntilSuccess("search on " + nodeName, () -> {
-            cluster.getClient().post("/logs/_refresh").requireSuccess();
-            return cluster.getClient()
-                    .post("/logs/_search?allow_partial_search_results=false&preference=_only_nodes:" + nodeName, search)
-                    .requireSuccess();
-        });
+        JsonNode response = searchNode(nodeName, search);
         assertThat(response.at("/hits/total/value").asInt()).isEqualTo(valuesById.size());
         assertThat(response.at("/aggregations/total/value").asLong())
                 .isEqualTo(valuesById.values().stream()

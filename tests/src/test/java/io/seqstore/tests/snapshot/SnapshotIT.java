@@ -102,6 +102,28 @@ class SnapshotIT {
     }
 
     @Test
+    void restoresTheTypeThatADeletedDocumentIntroduced() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", Map.of("settings", Map.of("number_of_replicas", 0)))
+                    .requireSuccess();
+            client.put("/logs/_doc/1", Map.of("value", 1.5)).requireSuccess();
+            client.put("/logs/_doc/2", Map.of("value", 2)).requireSuccess();
+            client.put("/logs/_doc/3", Map.of("value", 2.5)).requireSuccess();
+            client.delete("/logs/_doc/1").requireSuccess();
+            createSnapshot(client, "first");
+            JsonNode expectedMapping = client.get("/logs/_mapping").requireSuccess();
+            client.delete("/logs").requireSuccess();
+
+            client.post(REPOSITORY + "/first/_restore" + WAIT).requireSuccess();
+
+            assertThat(client.get("/logs/_mapping").requireSuccess()).isEqualTo(expectedMapping);
+            assertThat(countDocuments(client, "logs", "{\"query\": {\"term\": {\"value\": 2.5}}}"))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
     void failedRestoreServesNothingAndCanBeRepeated() throws Exception {
         try (TestCluster cluster = startCluster(1)) {
             JsonClient client = cluster.getClient();

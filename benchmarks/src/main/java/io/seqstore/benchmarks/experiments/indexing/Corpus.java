@@ -8,6 +8,8 @@ import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.search.index.OperationSource;
+import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.search.mapping.IndexingRules;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.ArrayList;
@@ -68,8 +70,8 @@ final class Corpus implements OperationSource {
     }
 
     @Override
-    public Mapping getMapping(long mappingVersion) {
-        return mapping;
+    public IndexingRules getRules(long mappingVersion) {
+        return new IndexingRules(mapping, 1000, false);
     }
 
     @Override
@@ -78,7 +80,7 @@ final class Corpus implements OperationSource {
     }
 
     @Override
-    public int getFieldLimit() {
-        return 1000;
+    public List<DynamicField> getRecordedFields() {
+        return List.of();
     }
 }

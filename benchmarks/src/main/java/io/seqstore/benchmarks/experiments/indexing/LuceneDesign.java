@@ -35,8 +35,7 @@ abstract class LuceneDesign implements IndexDesign {
     abstract void addRange(long firstSeqNo, long lastSeqNo) throws IOException;
 
     final void parseRange(long firstSeqNo, long lastSeqNo, DocumentSink sink) {
-        OperationParser parser =
-                new OperationParser(corpus::getMapping, List.of(), corpus.getFieldLimit(), sink, _ -> {});
+        OperationParser parser = new OperationParser(corpus::getRules, List.of(), List.of(), sink, _ -> {});
         new OperationCursor(corpus, firstSeqNo, lastSeqNo).parseRemainingOperations(parser);
     }
 

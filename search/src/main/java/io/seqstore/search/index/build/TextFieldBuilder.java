@@ -37,6 +37,9 @@ final class TextFieldBuilder extends FieldBuilder {
     /** For each document with the field, its end in {@link #tokens}. */
     private int[] documentEnds;
 
+    /** A field without norms scores as if every text had one token. */
+    private int maxNormLength = Integer.MAX_VALUE;
+
     private int lastDocument = -1;
     private byte[] paddedTerm = new byte[0];
 
@@ -52,6 +55,7 @@ final class TextFieldBuilder extends FieldBuilder {
     BytesConsumer createConsumer(FieldMapping field) {
         Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
         int positionGap = field.getPositionGap();
+        maxNormLength = field.hasNorms() ? maxNormLength : 1;
         return (bytes, offset, length) -> addValue(analyzer, positionGap, bytes, offset, length);
     }
 
@@ -144,7 +148,7 @@ final class TextFieldBuilder extends FieldBuilder {
         int nonEmptyCount = 0;
         for (int index = 0; index < valueCount; index++) {
             int length = invertDocument(inverter, index);
-            norms[getDocument(index)] = SmallFloat.intToByte4(length);
+            norms[getDocument(index)] = SmallFloat.intToByte4(Math.min(length, maxNormLength));
             nonEmptyCount += Integer.signum(length);
         }
         TermsWriter termsWriter = writer.createTermsWriter(norms);

@@ -2,7 +2,8 @@ package io.seqstore.search.index.document;
 
 import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.mapping.IndexingRules;
+import io.seqstore.search.mapping.ObjectMode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,11 +16,13 @@ final class DocumentParser {
 
     private final JsonScanner scanner = new JsonScanner();
     private final PathResolver resolver;
+    private final boolean enabled;
     private final List<Constant> constants = new ArrayList<>();
 
-    DocumentParser(Mapping mapping, DynamicFields dynamicFields, DocumentSink sink) {
-        resolver = new PathResolver(mapping, dynamicFields, sink);
-        for (FieldMapping field : mapping.getFields()) {
+    DocumentParser(IndexingRules rules, DynamicFields dynamicFields, DocumentSink sink) {
+        resolver = new PathResolver(rules, dynamicFields, sink);
+        enabled = rules.mapping().getObjectMode("") != ObjectMode.DISABLED;
+        for (FieldMapping field : rules.mapping().getFields()) {
             String value = field.getConstantValue();
             if (value != null) {
                 constants.add(new Constant(new ValueEncoder(field, true, sink), JsonScalar.ofString(value)));
@@ -29,7 +32,7 @@ final class DocumentParser {
 
     /** Returns false if the mapping indexes nothing, so that sources need not be decompressed. */
     boolean isEnabled() {
-        return resolver.root.role != Role.SKIPPED;
+        return enabled;
     }
 
     /** The source must be a valid JSON object. */
@@ -70,11 +73,19 @@ final class DocumentParser {
 
     private void parseValue(PathNode node) {
         byte token = scanner.peekToken();
+        resolver.resolveRole(node);
         if (token == '[') {
             parseArray(node);
         } else if (token != '{') {
             resolver.indexScalar(node, scanner.readScalar(token));
-        } else if (node.acceptsObjects()) {
+        } else {
+            parseObjectValue(node);
+        }
+    }
+
+    private void parseObjectValue(PathNode node) {
+        resolver.resolveObject(node);
+        if (node.acceptsObjects()) {
             parseObject(node);
         } else {
             scanner.skipValue();

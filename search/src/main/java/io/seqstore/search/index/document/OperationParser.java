@@ -4,9 +4,9 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceReader;
+import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.mapping.IndexingRules;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * and the constructor's arguments, and no valid JSON object makes it fail. Not thread-safe.
  */
 public final class OperationParser {
-    private final LongFunction<Mapping> mappings;
+    private final LongFunction<IndexingRules> rules;
     private final DynamicFields dynamicFields;
     private final DocumentSink sink;
     private final LongConsumer seqNos;
@@ -28,21 +28,21 @@ public final class OperationParser {
     private long mappingVersion;
 
     /**
-     * @param mappings returns the mapping of a mapping version
+     * @param rules returns the rules of a mapping version
      * @param initialFields the dynamic fields that earlier operations introduced
-     * @param fieldLimit the most dynamic fields
+     * @param recordedFields the first dynamic fields of the shard, including all whose operations no longer exist
      * @param deletions receives the sequence number of each version that an operation supersedes
      */
     public OperationParser(
-            LongFunction<Mapping> mappings,
-            List<FieldMapping> initialFields,
-            int fieldLimit,
+            LongFunction<IndexingRules> rules,
+            List<DynamicField> initialFields,
+            List<DynamicField> recordedFields,
             DocumentSink sink,
             LongConsumer deletions) {
         this.deletions = deletions;
-        this.mappings = mappings;
+        this.rules = rules;
         this.sink = sink;
-        dynamicFields = new DynamicFields(initialFields, fieldLimit);
+        dynamicFields = new DynamicFields(initialFields, recordedFields);
         seqNos = sink.getLongConsumer(FieldCatalog.SEQ_NO);
         routings = new ValueEncoder(FieldCatalog.ROUTING, true, sink);
     }
@@ -55,9 +55,10 @@ public final class OperationParser {
         if (batch.getType(index) == OperationType.DELETE) {
             return;
         }
+        dynamicFields.startOperation(batch.getSeqNo(index));
         if (documentParser == null || mappingVersion != batch.getMappingVersion()) {
             mappingVersion = batch.getMappingVersion();
-            documentParser = new DocumentParser(mappings.apply(mappingVersion), dynamicFields, sink);
+            documentParser = new DocumentParser(rules.apply(mappingVersion), dynamicFields, sink);
         }
         if (documentParser.isEnabled()) {
             sourceReader.seek(batch, index);
@@ -73,7 +74,7 @@ public final class OperationParser {
     }
 
     /** Returns the initial dynamic fields, followed by those that the parsed operations introduced. */
-    public List<FieldMapping> getDynamicFields() {
+    public List<DynamicField> getDynamicFields() {
         return dynamicFields.getFields();
     }
 }

@@ -28,7 +28,7 @@ final class PathNode {
     }
 
     final String path;
-    final Role role;
+    final boolean hasBlankName;
     final Map<BytesRef, PathNode> children = new HashMap<>();
 
     /** The value types that are known to add no dynamic variant. */
@@ -42,6 +42,16 @@ final class PathNode {
     final long secondKeyWord;
     final long secondKeyMask;
 
+    /** The number of dynamic containers when {@link #role} was resolved. A further one can change it. */
+    int containerCount = -1;
+
+    Role role = Role.OBJECT;
+    /** Whether no dynamic template applies to an object at this path. */
+    boolean plainObject;
+
+    /** The number of dynamic fields when {@link #variants} was last found to be complete. */
+    int knownFieldCount = -1;
+
     ValueEncoder[] variants = {};
     String[] copyTargets = {};
 
@@ -51,9 +61,9 @@ final class PathNode {
     @Nullable
     PathNode predictedSibling;
 
-    PathNode(String path, String name, Role role) {
+    PathNode(String path, String name) {
         this.path = path;
-        this.role = role;
+        hasBlankName = name.isBlank();
         byte[] escapedName = JsonStringEncoder.getInstance().quoteAsUTF8(name);
         key = ByteBuffer.allocate(escapedName.length + 3)
                 .put((byte) '"')

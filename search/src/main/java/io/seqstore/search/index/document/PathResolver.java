@@ -5,10 +5,14 @@ import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.mapping.DynamicRules.ValueType;
 import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.IndexingRules;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.ObjectMode;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 
 /** Applies one mapping version: resolves member names to fields, adds dynamic fields and reports ignored values. */
@@ -27,26 +31,31 @@ final class PathResolver {
     private static final long VALUE_BYTES_PER_SOURCE_BYTE = 6;
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
 
-    final PathNode root;
+    final PathNode root = new PathNode("", "");
 
-    private final Mapping mapping;
+    private final IndexingRules rules;
     private final DynamicFields dynamicFields;
     private final DocumentSink sink;
     private final ValueEncoder ignoredPaths;
     private final BytesRef lookupKey = new BytesRef();
+    /** The explicit mapping with the first {@link #containerCount} dynamic containers. */
+    private Mapping mapping;
+
+    private int containerCount;
     private int cachedBytes;
     private int ignoredReportCount;
     private long remainingValueBytes;
 
-    PathResolver(Mapping mapping, DynamicFields dynamicFields, DocumentSink sink) {
-        this.mapping = mapping;
+    PathResolver(IndexingRules rules, DynamicFields dynamicFields, DocumentSink sink) {
+        this.rules = rules;
         this.dynamicFields = dynamicFields;
         this.sink = sink;
-        root = new PathNode("", "", mapping.getObjectMode("") == ObjectMode.DISABLED ? Role.SKIPPED : Role.OBJECT);
+        mapping = rules.mapping();
         ignoredPaths = new ValueEncoder(FieldCatalog.IGNORED, true, sink);
     }
 
     void startDocument(int sourceBytes) {
+        applyContainers();
         ignoredReportCount = 0;
         remainingValueBytes = VALUE_BYTES_PER_SOURCE_BYTE * sourceBytes + EXTRA_VALUE_BYTES;
     }
@@ -63,7 +72,12 @@ final class PathResolver {
         PathNode child = parent.children.get(lookupKey);
         if (child == null) {
             String text = name.getText();
-            child = createNode(parent.path.isEmpty() ? text : parent.path + "." + text, text);
+            String path = parent.path.isEmpty() ? text : parent.path + "." + text;
+            child = new PathNode(
+                    mapping.isDefined(path) && mapping.findEnclosingField(path) == null
+                            ? path
+                            : truncatePath(path, MAX_PATH_LENGTH + 1),
+                    text);
             if (isCaching()) {
                 parent.children.put(BytesRef.deepCopyOf(lookupKey), child);
                 cachedBytes += NODE_OVERHEAD_BYTES + 2 * name.length + child.path.length();
@@ -72,30 +86,87 @@ final class PathResolver {
         return child;
     }
 
-    private PathNode createNode(String path, String name) {
-        ObjectMode mode = mapping.getObjectMode(path.substring(0, Math.min(path.length(), MAX_PATH_LENGTH)));
-        FieldMapping field = mapping.getField(path);
-        if (mode == ObjectMode.DISABLED || (mode == ObjectMode.STATIC && field == null && !mapping.isObject(path))) {
-            return new PathNode("", name, Role.SKIPPED);
+    /** Brings the role of {@code node} up to date. Call it before each value. */
+    void resolveRole(PathNode node) {
+        if (node.containerCount != containerCount) {
+            assignRole(node);
         }
-        if (field != null) {
-            PathNode node = new PathNode(path, name, Role.EXPLICIT);
-            addVariant(node, field);
-            return node;
+    }
+
+    /** Lets a dynamic template define the object at {@code node}. Call it before each object. */
+    void resolveObject(PathNode node) {
+        if (node.role == Role.DYNAMIC && !node.plainObject) {
+            node.plainObject = true;
+            addContainer(node.path);
+            resolveRole(node);
         }
-        if (path.length() > MAX_PATH_LENGTH) {
-            return new PathNode(path.substring(0, MAX_PATH_LENGTH), name, Role.IGNORED);
+    }
+
+    private void assignRole(PathNode node) {
+        String path = node.path;
+        // A dotted name stands for objects too.
+        for (int dot = path.indexOf('.'); dot > 0; dot = path.indexOf('.', dot + 1)) {
+            addContainer(path.substring(0, dot));
+        }
+        Role role = selectRole(path);
+        node.role = role == Role.DYNAMIC && node.hasBlankName ? Role.IGNORED : role;
+        node.containerCount = containerCount;
+        node.variants = new ValueEncoder[0];
+        node.copyTargets = new String[0];
+        node.knownFieldCount = -1;
+        if (role == Role.EXPLICIT) {
+            addVariant(node, Objects.requireNonNull(mapping.getField(path)));
+        }
+    }
+
+    private Role selectRole(String path) {
+        ObjectMode mode = mapping.getObjectMode(path);
+        if (mode == ObjectMode.DISABLED) {
+            return Role.SKIPPED;
+        }
+        if (mapping.getField(path) != null) {
+            return Role.EXPLICIT;
         }
         if (mapping.isObject(path)) {
-            return new PathNode(path, name, Role.OBJECT);
+            return Role.OBJECT;
+        }
+        if (mode == ObjectMode.STATIC) {
+            return Role.SKIPPED;
         }
         boolean ignored = mode == ObjectMode.STRICT
-                || name.isBlank()
+                || path.length() > MAX_PATH_LENGTH
                 || FieldCatalog.isMetadataName(path)
                 || Mapping.exceedsMaxDepth(path)
-                || mapping.getAliases().containsKey(path)
-                || (mode != ObjectMode.FLATTENED && mapping.findEnclosingField(path) != null);
-        return new PathNode(path, name, ignored ? Role.IGNORED : Role.DYNAMIC);
+                || (mode != ObjectMode.FLATTENED && mapping.isDefined(path));
+        return ignored ? Role.IGNORED : Role.DYNAMIC;
+    }
+
+    private void addContainer(String path) {
+        FieldMapping container =
+                isAtFieldLimit() ? null : mapping.getDynamicRules().createContainer(path);
+        if (container != null
+                && mapping.getObjectMode(path) == ObjectMode.DYNAMIC
+                && selectRole(path) == Role.DYNAMIC
+                && dynamicFields.isUnused(path)) {
+            dynamicFields.addField(container);
+            applyContainers();
+        }
+    }
+
+    private void applyContainers() {
+        List<FieldMapping> containers = dynamicFields.getContainers();
+        if (containerCount < containers.size()) {
+            mapping = mapping.withContainers(containers.subList(containerCount, containers.size()));
+            containerCount = containers.size();
+        }
+    }
+
+    private boolean isAtFieldLimit() {
+        return dynamicFields.getFieldCount() >= rules.fieldLimit();
+    }
+
+    private static String truncatePath(String path, int maxLength) {
+        return path.substring(0, Math.min(path.length(), maxLength));
     }
 
     /** Passes {@code value} to the fields of {@code node} and of its copy_to targets. */
@@ -105,13 +176,15 @@ final class PathResolver {
         }
         indexWithoutCopies(node, value);
         for (String target : node.copyTargets) {
-            indexWithoutCopies(resolveChild(root, JsonScalar.ofString(target)), value);
+            PathNode targetNode = resolveChild(root, JsonScalar.ofString(target));
+            resolveRole(targetNode);
+            indexWithoutCopies(targetNode, value);
         }
     }
 
     void reportIgnored(String path) {
         if (ignoredReportCount++ < MAX_IGNORED_REPORTS) {
-            ignoredPaths.encodeValue(JsonScalar.ofString(path));
+            ignoredPaths.encodeValue(JsonScalar.ofString(truncatePath(path, MAX_PATH_LENGTH)));
         }
     }
 
@@ -127,14 +200,12 @@ final class PathResolver {
 
     private void indexWithoutCopies(PathNode node, JsonScalar value) {
         boolean indexed = false;
-        for (int index = 0; index < node.variants.length || addDynamicVariant(node, value); index++) {
+        for (int index = 0; index < node.variants.length || addDynamicVariant(node, value, indexed); index++) {
             ValueEncoder variant = node.variants[index];
             if (encodeWithinLimit(variant, value)) {
                 indexMultiFields(variant, value);
-                // A dynamic number or boolean also keeps its type, so sums do not depend on a shard's first value.
-                if (value.type == ScalarType.STRING
-                        || node.role != Role.DYNAMIC
-                        || variant.field.kind().isNumeric()) {
+                // With several shards, a number also keeps its type, so sums do not depend on a shard's first value.
+                if (hasFixedType(node) || variant.field.kind().isNumeric()) {
                     return;
                 }
                 indexed = true;
@@ -158,17 +229,34 @@ final class PathResolver {
         }
     }
 
-    /** Gives {@code node} the path's next known variant, or else a new one for {@code value}, if possible. */
-    private boolean addDynamicVariant(PathNode node, JsonScalar value) {
-        if (node.role != Role.DYNAMIC) {
+    /** Returns whether the first variant that can hold a value, with any coercion, is the only one to index it. */
+    private boolean hasFixedType(PathNode node) {
+        return node.role != Role.DYNAMIC || rules.singleShard();
+    }
+
+    /**
+     * Gives {@code node} the path's next known variant, or else a new one for {@code value}, if possible.
+     *
+     * @param indexed whether an earlier variant holds the value, in which case a string needs no new one
+     */
+    private boolean addDynamicVariant(PathNode node, JsonScalar value, boolean indexed) {
+        // Elasticsearch coerces a numeric string in an integer field, so "2.5" needs a numeric variant as 2.5 does.
+        boolean coerced = value.type == ScalarType.STRING
+                && node.variants.length > 0
+                && node.variants[0].field.kind() == FieldKind.LONG
+                && Float.isFinite((float) Digits.parseDouble(value));
+        boolean needsVariant = !indexed || coerced || value.type != ScalarType.STRING;
+        if (node.role != Role.DYNAMIC || (!needsVariant && node.knownFieldCount == dynamicFields.getFieldCount())) {
             return false;
         }
         // Several nodes can have one path, as "a.b" and "a":{"b"} do, so the variants are kept by path.
         if (node.variants.length == dynamicFields.getVariants(node.path).size()) {
-            if (dynamicFields.isFull() || node.exhaustedTypes.contains(value.type)) {
+            node.knownFieldCount = dynamicFields.getFieldCount();
+            if (!needsVariant || isAtFieldLimit() || node.exhaustedTypes.contains(value.type)) {
                 return false;
             }
-            FieldMapping field = createDynamicField(node.path, value);
+            FieldMapping field =
+                    coerced ? FieldCatalog.createField(node.path, "float") : createDynamicField(node.path, value);
             if (Arrays.stream(node.variants).anyMatch(variant -> variant.field.kind() == field.kind())) {
                 if (value.type != ScalarType.STRING) {
                     node.exhaustedTypes.add(value.type);
@@ -176,6 +264,7 @@ final class PathResolver {
                 return false;
             }
             dynamicFields.addField(field);
+            applyContainers();
         }
         addVariant(node, dynamicFields.getVariants(node.path).get(node.variants.length));
         return true;
@@ -206,6 +295,7 @@ final class PathResolver {
             node.copyTargets = field.getCopyTargets().toArray(String[]::new);
         }
         node.variants = Arrays.copyOf(node.variants, node.variants.length + 1);
-        node.variants[node.variants.length - 1] = new ValueEncoder(field, node.role == Role.EXPLICIT, sink);
+        node.variants[node.variants.length - 1] =
+                new ValueEncoder(field, hasFixedType(node), mapping.isHiddenByNesting(node.path) ? null : sink);
     }
 }

@@ -30,21 +30,28 @@ final class ValueEncoder {
     private final boolean lowercased;
     private final boolean isoTimestamps;
     private final @Nullable JsonScalar nullValue;
+    private final @Nullable String constantValue;
     private final int ignoreAbove;
     private final long minimum;
     private final long maximum;
     private final IsoTimestampParser timestampParser = new IsoTimestampParser();
 
-    /** An integer field drops a fraction only if it is {@code explicit}; a dynamic one gets a float variant. */
-    ValueEncoder(FieldMapping field, boolean explicit, DocumentSink sink) {
+    /**
+     * @param fixedType whether an integer field drops a fraction; otherwise it declines the value
+     * @param sink null to validate values without indexing them
+     */
+    ValueEncoder(FieldMapping field, boolean fixedType, @Nullable DocumentSink sink) {
         this.field = field;
         kind = field.isSearchable() ? field.kind() : FieldKind.UNINDEXED;
-        longs = kind.isNumeric() ? sink.getLongConsumer(field) : _ -> {};
-        strings = kind.isNumeric() || kind == FieldKind.UNINDEXED ? (_, _, _) -> {} : sink.getBytesConsumer(field);
+        longs = sink != null && kind.isNumeric() ? sink.getLongConsumer(field) : _ -> {};
+        strings = sink == null || kind.isNumeric() || kind == FieldKind.UNINDEXED
+                ? (_, _, _) -> {}
+                : sink.getBytesConsumer(field);
         String nullText = field.getNullValue();
         nullValue = nullText == null ? null : JsonScalar.ofString(nullText);
+        constantValue = field.getConstantValue();
         coercing = field.isCoercing();
-        truncating = coercing && explicit;
+        truncating = coercing && fixedType;
         lowercased = field.isLowercased();
         isoTimestamps = field.dateFormat().prefersIsoTimestamps();
         ignoreAbove = Math.min(field.getIgnoreAbove(), IndexWriter.MAX_TERM_LENGTH);
@@ -87,6 +94,9 @@ final class ValueEncoder {
     private boolean encodeKeyword(JsonScalar value) {
         if (value.length > ignoreAbove
                 && (value.length > 3 * ignoreAbove || value.getText().length() > ignoreAbove)) {
+            return false;
+        }
+        if (constantValue != null && !constantValue.equals(value.getText())) {
             return false;
         }
         JsonScalar term = lowercased

@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,7 +15,7 @@ import java.util.zip.CRC32C;
  * served, and opening a segment does not read all of it.
  */
 public final class SegmentData {
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     static final int MAGIC = 0x47455351;
     static final int PAGE_SHIFT = 14;
@@ -66,9 +67,12 @@ public final class SegmentData {
         Arrays.fill(verifiedPages, false);
     }
 
-    public void verifyAllPages() {
-        expireVerification();
-        verifyRange(0, contentBytes);
+    /** {@code progressListener} receives the byte count of each page. */
+    public void verifyAllPages(LongConsumer progressListener) {
+        for (int page = 0; page < verifiedPages.length; page++) {
+            verifyPage(page);
+            progressListener.accept(PAGE_BYTES);
+        }
     }
 
     /** Appends a range of the file, which is verified first, to {@code target}. */
@@ -97,10 +101,10 @@ public final class SegmentData {
                 .asSlice(offset, Math.min(PAGE_BYTES, contentBytes - offset))
                 .asByteBuffer());
         int expected = data.getInt(contentBytes + page * Integer.BYTES);
-        if ((int) checksum.getValue() != expected) {
+        verifiedPages[page] = (int) checksum.getValue() == expected;
+        if (!verifiedPages[page]) {
             throw corruptionReporter.apply(
                     "checksum=" + (int) checksum.getValue() + " at offset=" + offset + ", expected " + expected);
         }
-        verifiedPages[page] = true;
     }
 }

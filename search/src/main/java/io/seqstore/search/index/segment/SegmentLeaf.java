@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.NumericDocValues;
@@ -181,7 +182,12 @@ public final class SegmentLeaf extends PlainLeafReader {
 
     @Override
     public void checkIntegrity() {
-        segment.data.verifyAllPages();
+        verifyAllPages(_ -> {});
+    }
+
+    /** {@code progressListener} receives the byte count of each read. */
+    public void verifyAllPages(LongConsumer progressListener) {
+        segment.data.verifyAllPages(progressListener);
     }
 
     @Override

@@ -37,6 +37,10 @@ public final class SortColumn {
     private long missingRank;
 
     public SortColumn(SortKey key, QueryContext context) {
+        if (context.getView().getCatalog().getMapping().isHiddenByNesting(key.field())) {
+            throw StoreException.ofIllegalArgument(
+                    "sorting on [" + key.field() + "] requires the [nested] option, which is not supported");
+        }
         ValueSource source =
                 ValueSource.resolve(context, key.field(), key.isScore() ? ValueType.FLOAT : key.unmappedType());
         this.key = key;

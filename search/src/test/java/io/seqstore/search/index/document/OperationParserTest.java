@@ -53,6 +53,9 @@ class OperationParserTest {
             'type':'keyword','copy_to':'b' | 'x' | a#keyword=x b#text=x b.keyword#keyword=x
             'type':'long','fields':{'raw':{'type':'keyword'}} | 'x' | _ignored=a a.raw#keyword=x
             'type':'constant_keyword','value':'x' | null | a#keyword=x
+            'type':'constant_keyword','value':'x' | 'y' | _ignored=a a#keyword=x
+            'type':'nested' | [{'b':1}] | ``
+            'type':'nested','include_in_parent':true | [{'b':1}] | a.b#long=1
             'type':'flattened' | {'b':{'c':1}} | a.b.c#keyword=1 a#keyword=1
             'type':'geo_point' | {'lat':1,'lon':2} | ``
             'type':'object' | [1,{'b':2}] | _ignored=a a.b#long=2
@@ -72,6 +75,10 @@ class OperationParserTest {
             {} | {'a':'1970/01/02','b':'1970'} | a#date=86400000 b#text=1970 b.keyword#keyword=1970
             {} | {'a.b':1,'a':{'b':'2'},'a':true} | a.b#long=1 a.b#long=2 a#boolean=1
             {} | {'_seq_no':5,'a':{},'b':[[],null]} | _ignored=_seq_no
+            {} | {'a':['x',1,'7']} | a#text=x a.keyword#keyword=x a#text=1 a.keyword#keyword=1 a#long=1 a#text=7 a.keyword#keyword=7 a#long=7
+            {} | {'a':[1,'2.5']} | a#long=1 a#float=2.5
+            {'dynamic_templates':[{'t':{'match':'a*','mapping':{'enabled':false}}}]} | {'a':{'b':1},'ab.c':1,'ac':1,'b':1} | b#long=1
+            {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'type':'flattened'}}}]} | {'a':{'b':{'c':1}}} | a.b.c#keyword=1 a#keyword=1
             {'enabled':false} | {'a':1} | ``
             {'date_detection':false,'numeric_detection':true} | {'a':'12'} | a#long=12
             {'dynamic_templates':[{'t':{'path_match':'a.*','unmatch':'c','mapping':{'type':'keyword'}}}]} | {'a':{'b':1,'c':2}} | a.b#keyword=1 a.c#long=2
@@ -209,8 +216,7 @@ class OperationParserTest {
         sources.forEach(source -> history.appendOperation("id" + history.getMaxSeqNo(), source));
         RecordingSink sink = new RecordingSink(new ArrayList<>());
         new OperationCursor(history, 0, history.getMaxSeqNo())
-                .parseRemainingOperations(
-                        new OperationParser(history::getMapping, List.of(), history.getFieldLimit(), sink, _ -> {}));
+                .parseRemainingOperations(new OperationParser(history::getRules, List.of(), List.of(), sink, _ -> {}));
         return sink.values.stream()
                 .filter(value -> !value.startsWith("_seq_no#"))
                 .map(value -> value.replace("_ignored#keyword", "_ignored"))

@@ -264,6 +264,12 @@ SCENARIOS: dict[str, Scenario] = {
     "bulk-10000": define_load("--bulk-size=10000"),
     "overwrite": define_load("--workload=overwrite --shards=1 --writers=64 --bulk-size=300", "documents_per_second"),
     "put": define_load("--workload=put --writers=64", "documents_per_second"),
+    "update": define_load("--workload=update --writers=64 --keys=300000", "documents_per_second"),
+    "update-and-get": define_load(
+        "--workload=update --get-percent=90 --writers=64 --keys=300000", "documents_per_second"
+    ),
+    "mget": define_load("--workload=get --ids-per-get=100 --keys=300000", "documents_per_second"),
+    "get-uniform": define_load("--workload=get --uniform-keys --writers=64 --keys=2000000", "documents_per_second"),
     "get": define_load("--workload=get --writers=64 --keys=300000", "documents_per_second"),
     "fixed-rate": define_load("--rate=14000 --searches-per-second=24", "latency_ms.p99", *SEARCH_METRICS),
     "70-percent": Scenario(partial(measure_relative_load, 0.7, 128), ("latency_ms.p99",)),

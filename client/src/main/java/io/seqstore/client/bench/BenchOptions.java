@@ -15,6 +15,7 @@ public final class BenchOptions {
         INGEST,
         OVERWRITE,
         PUT,
+        UPDATE,
         GET
     }
 
@@ -28,7 +29,7 @@ public final class BenchOptions {
     @Option(
             names = "--workload",
             description =
-                    "ingest (bulks of new documents), overwrite (bulks of Zipf overwrites with 10%% deletes), put (single documents) or get (by id, Zipf).")
+                    "ingest (bulks of new documents), overwrite (bulks of Zipf overwrites with 10%% deletes), put (single documents), update (single partial updates, Zipf) or get (by id, Zipf).")
     public WorkloadType workload = WorkloadType.INGEST;
 
     @Option(
@@ -77,8 +78,17 @@ public final class BenchOptions {
     @Option(names = "--client-ids", description = "Send a random id with each new document.")
     public boolean clientIds;
 
-    @Option(names = "--keys", description = "Distinct ids of the overwrite and get workloads.")
+    @Option(names = "--keys", description = "Distinct ids of the overwrite, update and get workloads.")
     public int keyCount = 1_000_000;
+
+    @Option(names = "--uniform-keys", description = "Choose the ids of updates and gets without skew.")
+    public boolean uniformKeys;
+
+    @Option(names = "--ids-per-get", description = "Ids per request of the get workload; more than one uses _mget.")
+    public int idsPerGet = 1;
+
+    @Option(names = "--get-percent", description = "Share of the update workload's requests that are gets.")
+    public int getPercent;
 
     @Option(names = "--gzip", description = "Compress bulk bodies.")
     public boolean gzip;
@@ -135,6 +145,8 @@ public final class BenchOptions {
                         writerCount,
                         "--keys",
                         keyCount,
+                        "--ids-per-get",
+                        idsPerGet,
                         "--duration",
                         durationSeconds)
                 .forEach((option, value) -> {

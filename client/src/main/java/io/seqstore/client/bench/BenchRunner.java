@@ -29,6 +29,7 @@ public final class BenchRunner {
         long initialStoreBytes = cluster.waitUntilIdle().storeBytes();
         Workload workload = switch (options.workload) {
             case INGEST, PUT -> new IngestWorkload(context);
+            case UPDATE -> new UpdateWorkload(context);
             case OVERWRITE -> new OverwriteWorkload(context);
             case GET -> new GetWorkload(context);
         };

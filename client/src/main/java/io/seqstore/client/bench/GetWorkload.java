@@ -2,60 +2,72 @@ package io.seqstore.client.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.seqstore.client.BulkResponseParser.ItemResult;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.client.ClientResponse;
-import io.seqstore.client.generator.ZipfSampler;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
-/** Loads documents, then gets Zipf-distributed ids and compares each source. */
+/** Gets loaded documents, singly or with {@code _mget}, and compares each source. */
 final class GetWorkload implements Workload {
-    /** A prime that scatters the popular keys over the load order, so that they share no storage blocks. */
-    private static final long KEY_MULTIPLIER = 2_654_435_761L;
+    private static final String SOURCE_KEY = "\"_source\":";
 
     private final RunContext context;
-    private final int keyCount;
-    private final ZipfSampler keySampler;
-    private final String indexPath;
+    private final LoadedKeys loadedKeys;
 
     GetWorkload(RunContext context) throws IOException {
         this.context = context;
-        keyCount = context.options().keyCount;
-        keySampler = new ZipfSampler(keyCount);
-        indexPath = "/" + context.options().getIndexName(0);
-        RequestSender sender = new RequestSender(context);
-        for (int key = 0; key < keyCount; key++) {
-            sender.addItem(context.formatId(key), key);
-            boolean bulkComplete = (key + 1) % context.options().bulkSize == 0 || key == keyCount - 1;
-            if (bulkComplete && !sender.sendBulk(indexPath + "/_bulk").stream().allMatch(ItemResult::isAcknowledged)) {
-                throw new IOException("loading the documents failed: " + context.ledger().failureExamples);
-            }
-        }
+        loadedKeys = new LoadedKeys(context);
     }
 
     @Override
     public int getDocumentsPerRequest() {
-        return 1;
+        return context.options().idsPerGet;
     }
 
     @Override
     public int executeRequest(RequestSender sender, RandomGenerator random) throws IOException {
-        long key = keySampler.sampleRank(random) * KEY_MULTIPLIER % keyCount;
-        ClientResponse response = sender.sendRequest("GET", indexPath + "/_doc/" + context.formatId(key), 1, false);
+        int[] keys = new int[getDocumentsPerRequest()];
+        Arrays.setAll(keys, index -> loadedKeys.sampleKey(random));
+        ClientResponse response;
+        if (keys.length == 1) {
+            response = sender.sendRequest("GET", loadedKeys.getDocumentPath(keys[0]), 1, false);
+        } else {
+            sender.addAscii(Arrays.stream(keys)
+                    .mapToObj(context::formatId)
+                    .collect(Collectors.joining("\",\"", "{\"ids\":[\"", "\"]}")));
+            response = sender.sendRequest("POST", loadedKeys.getIndexPath() + "/_mget", keys.length, false);
+        }
         if (response == null) {
             return 0;
         }
-        if (!new String(response.body(), UTF_8)
-                .endsWith("\"_source\":" + context.generator().getDocument(key) + "}")) {
-            context.checkDocument(response.parseJson(), key);
+        if (!hasExactSources(new String(response.body(), UTF_8), keys)) {
+            JsonNode body = response.parseJson();
+            for (int index = 0; index < keys.length; index++) {
+                context.checkDocument(
+                        keys.length == 1 ? body : body.path("docs").path(index), keys[index]);
+            }
         }
-        return 1;
+        return keys.length;
     }
 
     @Override
     public void verifyFinalState() throws IOException {
-        context.ledger()
-                .checkRange(
-                        "document count", context.cluster().countDocuments("{\"match_all\":{}}"), keyCount, keyCount);
+        loadedKeys.verifyDocumentCount();
+    }
+
+    /** Returns whether the response has the sources of {@code keys} verbatim and in order, which avoids parsing it. */
+    private boolean hasExactSources(String response, int[] keys) {
+        int position = 0;
+        for (int key : keys) {
+            String expected = SOURCE_KEY + context.generator().getDocument(key) + "}";
+            position = response.indexOf(SOURCE_KEY, position);
+            if (!response.startsWith(expected, position)) {
+                return false;
+            }
+            position += expected.length();
+        }
+        return true;
     }
 }

@@ -47,6 +47,10 @@ final class RequestSender {
         return responseNanos;
     }
 
+    void addAscii(String text) {
+        body.appendAscii(text);
+    }
+
     void addDocument(long documentNumber) {
         context.generator().appendDocument(body, documentNumber);
     }

@@ -112,7 +112,7 @@ class CommandLineIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ingest", "overwrite", "put", "get"})
+    @ValueSource(strings = {"ingest", "overwrite", "put", "update", "get"})
     void benchFindsNoWrongAnswer(String workload) throws Exception {
         String output = runSeqstore(
                         "bench",

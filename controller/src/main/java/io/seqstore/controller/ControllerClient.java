@@ -5,14 +5,12 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
-import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
-import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
@@ -211,16 +209,10 @@ public final class ControllerClient implements AutoCloseable {
                 .thenApply(ControllerMembership::readFrom);
     }
 
-    /**
-     * Has this node marked {@link NodeState#STOPPING}. The future completes when no shard with a started copy on a live
-     * node still has this node in sync. It never completes without a controller quorum, so the caller adds a timeout.
-     */
-    public CompletableFuture<ClusterMetadata> announceShutdown() {
+    /** Has this node marked {@link NodeState#STOPPING}. */
+    public void announceShutdown() {
         stopping = true;
         heartbeatExecutor.execute(this::sendHeartbeats);
-        return subscription.waitUntil(metadata -> metadata.getShards().stream()
-                .filter(shard -> shard.isInSync(nodeName, incarnation))
-                .noneMatch(shard -> hasOtherLiveCopy(metadata, shard)));
     }
 
     @Override
@@ -230,14 +222,6 @@ public final class ControllerClient implements AutoCloseable {
         sendHeartbeats();
         diskExecutor.execute(this::runDiskTasks);
         diskExecutor.close();
-    }
-
-    private boolean hasOtherLiveCopy(ClusterMetadata metadata, ShardMetadata shard) {
-        return shard.inSyncCopies().stream()
-                .map(InSyncCopy::nodeName)
-                .anyMatch(name -> !name.equals(nodeName)
-                        && metadata.isCopyStarted(shard, name)
-                        && metadata.getNode(name).isLive());
     }
 
     private CompletableFuture<Committed> attemptRegistration(Function<ClusterMetadata, Command> commandFactory) {

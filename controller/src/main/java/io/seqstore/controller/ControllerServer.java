@@ -170,8 +170,13 @@ public final class ControllerServer implements AutoCloseable {
 
     private void handleVersionRead(InboundMessage message) {
         requireLeadership();
-        WireWriter response = new WireWriter(10).writeVarLong(state.metadata().getVersion());
-        message.respondWhenComplete(raft.confirmLeadership(leaderTerm).thenApply(ignored -> response));
+        // A new leader's last applied entries may still wait in this executor's queue, so the version is read after
+        // them.
+        message.respondWhenComplete(raft.confirmLeadership(leaderTerm)
+                .thenApplyAsync(
+                        ignored ->
+                                new WireWriter(10).writeVarLong(state.metadata().getVersion()),
+                        executor));
     }
 
     private void handleVoterChange(InboundMessage message) {

@@ -111,6 +111,11 @@ public final class ShardHost {
         }
     }
 
+    /** Reports how long one group commit of the node's WAL waited for the disk. */
+    public void onLogSynced(long durationMillis) {
+        context.getSlowDiskDetector().recordLocalSync(durationMillis, context.getNowMillis());
+    }
+
     /** Fails every copy, until the process restarts, after a failed write or fsync of the WAL. */
     public void onLogFailure(Exception cause) {
         logFailure = cause;

@@ -53,6 +53,8 @@ public final class ShardRuntime implements Closeable {
     /** Its queue is bounded by the copies, each of which has few file operations pending. */
     private final ScheduledExecutorService fileExecutor;
 
+    private volatile LongConsumer syncListener = durationNanos -> {};
+
     /** Recovers the storage. No copy opens before {@link #startHosts}. */
     public ShardRuntime(Settings settings, Peers peers, ControllerClient controller) throws IOException {
         this.peers = peers;
@@ -67,6 +69,10 @@ public final class ShardRuntime implements Closeable {
                 position -> loops.notifyHosts(host -> host.onLogDurable(position)),
                 failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),
                 (shardId, failure) -> loops.getLoop(shardId).notifyHost(host -> host.failCopy(shardId, failure)));
+        storageThreads.setSyncListener(durationNanos -> {
+            loops.notifyHosts(host -> host.onLogSynced(TimeUnit.NANOSECONDS.toMillis(durationNanos)));
+            syncListener.accept(durationNanos);
+        });
         fileExecutor = Executors.newScheduledThreadPool(
                 Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 2, 8),
                 new DefaultThreadFactory("shard-files", true));
@@ -135,7 +141,7 @@ public final class ShardRuntime implements Closeable {
 
     /** {@code listener} receives the duration of each fsync of the WAL, in nanoseconds. */
     public void setSyncListener(LongConsumer listener) {
-        storageThreads.setSyncListener(listener);
+        syncListener = listener;
     }
 
     public ShardLoops getLoops() {
@@ -189,6 +195,9 @@ public final class ShardRuntime implements Closeable {
                     loop.notifyHost(host -> onSuccess.accept(result));
                 } catch (Exception e) {
                     loop.notifyHost(host -> onFailure.accept(e));
+                } catch (InternalError e) {
+                    // A mapped read reports an I/O error this way. The copy would otherwise wait for the task for ever.
+                    loop.notifyHost(host -> onFailure.accept(new IOException(e)));
                 }
             });
         }

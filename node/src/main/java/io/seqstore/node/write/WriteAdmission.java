@@ -1,8 +1,11 @@
 package io.seqstore.node.write;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.node.shard.NodePressure;
 import io.seqstore.node.shard.PressureMonitor;
@@ -118,10 +121,18 @@ final class WriteAdmission {
         host.write(shardId, request, attempt, onResult);
     }
 
-    private static long estimateBytes(WriteRequest request) {
-        return REQUEST_OVERHEAD_BYTES
+    static long estimateBytes(WriteRequest request) {
+        long byteCount = REQUEST_OVERHEAD_BYTES
                 + (long) ITEM_OVERHEAD_BYTES * request.getItemCount()
                 + request.getSources().getStoredBytes();
+        if (!request.hasOnlyGeneratedIds() || request.hasRouting()) {
+            for (int itemIndex = 0; itemIndex < request.getItemCount(); itemIndex++) {
+                WriteItem item = request.getItem(itemIndex);
+                byteCount += requireNonNullElse(item.id(), "").length()
+                        + requireNonNullElse(item.routing(), "").length();
+            }
+        }
+        return byteCount;
     }
 
     private static long countUpdates(WriteRequest request) {

@@ -14,6 +14,7 @@ public final class HostContext {
 
     private final HostConfig config;
     private final HostPorts ports;
+    private final SlowDiskDetector slowDiskDetector;
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private long lastClockMillis;
     private long nowMillis;
@@ -24,6 +25,7 @@ public final class HostContext {
     public HostContext(HostConfig config, HostPorts ports) {
         this.config = config;
         this.ports = ports;
+        slowDiskDetector = new SlowDiskDetector(config.nodeName());
         lastClockMillis = ports.clock().getMonotonicMillis();
     }
 
@@ -33,6 +35,10 @@ public final class HostContext {
 
     public HostPorts getPorts() {
         return ports;
+    }
+
+    public SlowDiskDetector getSlowDiskDetector() {
+        return slowDiskDetector;
     }
 
     public ClusterMetadata getMetadata() {

@@ -16,8 +16,17 @@ public final class Timeouts {
     /** How long a required copy may make no progress. */
     public static final long STALL_MILLIS = 1_800;
 
-    /** A copy that stays this far behind for {@link #SUSTAINED_LAG_MILLIS} is slow, although it makes progress. */
+    /** A copy that is this far behind lags, and an fsync that takes this long is slow. */
     public static final long LAG_MILLIS = 175;
+
+    /** How long the fsyncs of a lagging copy may be slow while those of its reference copy are not. */
+    public static final int SLOW_DISK_MILLIS = 1_000;
+
+    /**
+     * A copy that stays this far behind for {@link #SUSTAINED_LAG_MILLIS} is slow whatever the cause. It exceeds the time
+     * in which a saturated node works off the writes that admission lets into replication.
+     */
+    public static final long EXCESSIVE_LAG_MILLIS = 1_000;
 
     public static final long SUSTAINED_LAG_MILLIS = 4_000;
 

@@ -70,7 +70,12 @@ final class PayloadCodec {
                         reader.readSignedVarLong(),
                         RangeSet.readFrom(reader),
                         reader.readVarInt());
-            case 33 -> new Acknowledgment(RangeSet.readFrom(reader), reader.readSignedVarLong(), reader.readVarInt());
+            case 33 ->
+                new Acknowledgment(
+                        RangeSet.readFrom(reader),
+                        reader.readSignedVarLong(),
+                        reader.readVarInt(),
+                        reader.readVarInt());
             case 34 -> new GapReport(reader.readVarLong(), RangeSet.readFrom(reader), reader.readSignedVarLong());
             case 35 -> new TermConfirmed(reader.readVarLong());
             case 36 -> new BarrierRequest(reader.readVarLong());
@@ -126,7 +131,8 @@ final class PayloadCodec {
             case Acknowledgment acknowledgment -> {
                 acknowledgment.durableRanges().writeTo(writer.writeByte(33));
                 writer.writeSignedVarLong(acknowledgment.persistedGlobalCheckpoint())
-                        .writeVarInt(acknowledgment.windowBytes());
+                        .writeVarInt(acknowledgment.windowBytes())
+                        .writeVarInt(acknowledgment.slowSyncMillis());
             }
             case GapReport report -> {
                 report.confirmedRanges().writeTo(writer.writeByte(34).writeVarLong(report.probeId()));

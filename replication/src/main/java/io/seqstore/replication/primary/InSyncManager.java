@@ -64,9 +64,16 @@ final class InSyncManager {
     /** Compares the primary's disk with that of its fastest replica; it must also finish the promotion's voids. */
     void sampleOwnDisk(long promotionSeqNo) {
         long expectedCheckpoint = promotionSeqNo;
+        int slowDiskMillis = 0;
         for (Peer peer : group.getPeers()) {
-            expectedCheckpoint = Math.max(expectedCheckpoint, peer.getLocalCheckpoint());
+            if (peer.getLocalCheckpoint() > expectedCheckpoint) {
+                expectedCheckpoint = peer.getLocalCheckpoint();
+                slowDiskMillis = copy.getHost()
+                        .getSlowDiskDetector()
+                        .getSlowDiskMillis(copy.getNodeName(), peer.identity.nodeName());
+            }
         }
+        ownDiskProgress.setSlowDiskMillis(slowDiskMillis);
         ownDiskProgress.addSample(log.getLocalCheckpoint(), expectedCheckpoint, copy.getNowMillis());
     }
 

@@ -32,6 +32,10 @@ final class PeerHealth {
         failure = reason;
     }
 
+    void setSlowDiskMillis(int slowDiskMillis) {
+        checkpointProgress.setSlowDiskMillis(slowDiskMillis);
+    }
+
     void addSample(long checkpoint, long expectedCheckpoint, long round, long expectedRound, long nowMillis) {
         checkpointProgress.addSample(checkpoint, expectedCheckpoint, nowMillis);
         confirmationProgress.addSample(round, expectedRound, nowMillis);

@@ -171,6 +171,8 @@ final class PeerSession implements HistoryStream.Target {
         long nowMillis = copy.getNowMillis();
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
         long checkpoint = stream == null ? -2 : durableSlots.getCheckpoint();
+        health.setSlowDiskMillis(
+                copy.getHost().getSlowDiskDetector().getSlowDiskMillis(peer.identity.nodeName(), copy.getNodeName()));
         health.addSample(
                 checkpoint,
                 peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint,
@@ -303,6 +305,9 @@ final class PeerSession implements HistoryStream.Target {
         acknowledgment.durableRanges().forEachRange(durableSlots::addRange);
         peer.retainedSeqNo = Math.max(peer.retainedSeqNo, acknowledgment.persistedGlobalCheckpoint());
         windowBytes = acknowledgment.windowBytes();
+        copy.getHost()
+                .getSlowDiskDetector()
+                .setSlowSyncMillis(peer.identity.nodeName(), acknowledgment.slowSyncMillis());
         if (durableSlots.getCheckpoint() > previousCheckpoint) {
             quietSinceMillis = copy.getNowMillis();
         }

@@ -14,17 +14,25 @@ final class ProgressMonitor {
 
     private long markMillis;
 
-    /** The sum of the lags that exceeded {@link Timeouts#LAG_MILLIS}. Each shorter lag reduces it by a quarter. */
+    /** The sum of the lags above {@link Timeouts#EXCESSIVE_LAG_MILLIS}. Each shorter lag reduces it by a quarter. */
     private long accumulatedLagMillis;
+
+    private long previousLagMillis;
+    private int slowDiskMillis;
+
+    /** Sets for how long the disk behind the value has been slow while the disk behind the target was not. */
+    void setSlowDiskMillis(int slowDiskMillis) {
+        this.slowDiskMillis = slowDiskMillis;
+    }
 
     void addSample(long value, long target, long nowMillis) {
         if (!behind || value != lastValue || value >= target) {
             progressMillis = nowMillis;
         }
         if (!behind || value >= Math.min(markedTarget, target)) {
-            long lagMillis = behind ? nowMillis - markMillis : 0;
-            if (lagMillis > Timeouts.LAG_MILLIS) {
-                accumulatedLagMillis += lagMillis;
+            previousLagMillis = behind ? nowMillis - markMillis : 0;
+            if (previousLagMillis > Timeouts.EXCESSIVE_LAG_MILLIS) {
+                accumulatedLagMillis += previousLagMillis;
             } else if (value != lastValue) {
                 accumulatedLagMillis = accumulatedLagMillis * 3 / 4;
             }
@@ -41,7 +49,7 @@ final class ProgressMonitor {
     }
 
     boolean isLagging() {
-        return behind && sampleMillis - markMillis > Timeouts.LAG_MILLIS;
+        return getLagMillis() > Timeouts.LAG_MILLIS;
     }
 
     /** Returns for how long the value has been behind without changing. */
@@ -60,6 +68,13 @@ final class ProgressMonitor {
 
     private boolean hasUsedDeadlineShare(double share) {
         return getStallMillis() >= share * Timeouts.STALL_MILLIS
-                || (isLagging() && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS);
+                || (isLagging() && slowDiskMillis >= share * Timeouts.SLOW_DISK_MILLIS)
+                || (getLagMillis() > Timeouts.EXCESSIVE_LAG_MILLIS
+                        && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS);
+    }
+
+    /** While the value stays behind, the previous lag holds until the present one is complete or longer. */
+    private long getLagMillis() {
+        return behind ? Math.max(previousLagMillis, sampleMillis - markMillis) : 0;
     }
 }

@@ -242,7 +242,10 @@ public final class ReplicaRole implements Role {
                 || (persistedCheckpoint > current.acknowledgedPersistedCheckpoint && !log.hasPendingSync())) {
             newSlots.forEachRange(current.acknowledgedSlots::addRange);
             current.acknowledgedPersistedCheckpoint = persistedCheckpoint;
-            sendToPrimary(current, new ToPrimary.Acknowledgment(newSlots, persistedCheckpoint, getWindowBytes()));
+            int slowSyncMillis = copy.getHost().getSlowDiskDetector().getSlowSyncMillis(copy.getNodeName());
+            sendToPrimary(
+                    current,
+                    new ToPrimary.Acknowledgment(newSlots, persistedCheckpoint, getWindowBytes(), slowSyncMillis));
         }
     }
 

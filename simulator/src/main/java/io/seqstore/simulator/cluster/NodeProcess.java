@@ -244,10 +244,12 @@ public final class NodeProcess {
             return;
         }
         syncScheduled = true;
+        long syncMillis = (long) node.getSyncMillis() + scheduler.getRandom().nextInt(3);
         scheduler.scheduleEvent(
-                (long) node.getSyncMillis() + scheduler.getRandom().nextInt(3),
+                syncMillis,
                 () -> runStep(() -> {
                     syncScheduled = false;
+                    target.onLogSynced(syncMillis);
                     long position = storage.commitLog();
                     reportedPosition = position;
                     scheduler.scheduleEvent(

@@ -84,6 +84,71 @@ class MembershipScenarioTest extends Scenario {
     }
 
     @Test
+    void replicaIsRemovedWithinFourSlowFsyncs() {
+        replicaA.setSyncMillis(400);
+        writeContinuously(1_500);
+        assertThat(cluster.getNodes().stream().filter(this::isInSyncSet)).containsOnly(primary, replicaB);
+    }
+
+    @Test
+    void primaryResignsWithinFourSlowFsyncs() {
+        primary.setSyncMillis(400);
+        writeContinuously(1_500);
+        assertThat(cluster.getNodes().stream().filter(this::isInSyncSet)).containsOnly(replicaA, replicaB);
+    }
+
+    @Test
+    void isolatedSlowFsyncsRemoveNoCopy() {
+        long inSyncVersion = getShard().inSyncVersion();
+        for (int round = 0; round < 10; round++) {
+            replicaA.setSyncMillis(900);
+            writeContinuously(200);
+            replicaA.setSyncMillis(1);
+            writeContinuously(1_300);
+        }
+        assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
+    }
+
+    @Test
+    void disksThatAreSlowTogetherRemoveNoCopy() {
+        long inSyncVersion = getShard().inSyncVersion();
+        primary.setSyncMillis(200);
+        replicaA.setSyncMillis(450);
+        replicaB.setSyncMillis(200);
+        writeContinuously(10_000);
+        assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
+    }
+
+    @Test
+    void queueingInFrontOfAHealthyDiskRemovesNoCopy() {
+        long inSyncVersion = getShard().inSyncVersion();
+        writeWithDelayedDelivery(500, 30);
+        assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
+    }
+
+    @Test
+    void excessiveLagRemovesACopyWithAHealthyDisk() {
+        writeWithDelayedDelivery(1_400, 5);
+        assertThat(isInSyncSet(replicaA)).isFalse();
+    }
+
+    private void writeWithDelayedDelivery(long delayMillis, int deliveryCount) {
+        for (int delivery = 0; delivery < deliveryCount; delivery++) {
+            network.holdMessages(envelope -> envelope.receiver().equals(replicaA.getName()));
+            writeContinuously(delayMillis);
+            network.stopHolding();
+            network.deliverHeldMessages();
+        }
+    }
+
+    private void writeContinuously(long durationMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 50) {
+            startWrite(WriteAction.INDEX, "a");
+            scheduler.runFor(50);
+        }
+    }
+
+    @Test
     void loadNeverTakesTheShardBelowItsMinimum() {
         long inSyncVersion = getShard().inSyncVersion();
         replicaA.setSyncMillis(2_500);

@@ -126,6 +126,7 @@ class SeqstoreCluster(Cluster):
             "node.rack": f"rack-{index}",
             "node.host_id": f"host-{index}",
             "cluster.controllers": controllers,
+            "path.runtime": node_directory / "runtime",
         }
         java_options = f"SEQSTORE_JAVA_OPTS=-Xmx{self.resources.heap} {os.environ.get('SERVER_JAVA_OPTS', '')}"
         return [

@@ -135,6 +135,10 @@ final class BulkUploader {
         if (isRetryable(response.status())) {
             return response.describeError();
         }
+        if (response.status() == 413 && remaining.size() == 1) {
+            progress.rejectLine(remaining.removeFirst().line.location(), response.describeError());
+            return "";
+        }
         if (!response.isSuccessful()) {
             throw new IOException(response.describeError());
         }

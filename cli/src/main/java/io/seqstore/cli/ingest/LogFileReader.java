@@ -25,6 +25,7 @@ final class LogFileReader {
     /** A noncharacter that the decoder substitutes for bytes that are invalid in the encoding. */
     private static final String INVALID_BYTES = "\uFFFF";
 
+    private static final int MAX_LINE_LENGTH = 16 << 20;
     private static final Pattern MULTILINE_JSON_START = Pattern.compile("[\\[{]|\\[\\s*\\{\\s*(\".*)?");
 
     /** How lines are interpreted. */
@@ -60,12 +61,14 @@ final class LogFileReader {
                 .get();
         this.charset = text.hasBOM() ? Charset.forName(text.getBOMCharsetName()) : defaultCharset;
         this.reader = new BufferedReader(
-                new InputStreamReader(
-                        text,
-                        charset.newDecoder()
-                                .onMalformedInput(CodingErrorAction.REPLACE)
-                                .onUnmappableCharacter(CodingErrorAction.REPLACE)
-                                .replaceWith(INVALID_BYTES)),
+                new LineTruncatingReader(
+                        new InputStreamReader(
+                                text,
+                                charset.newDecoder()
+                                        .onMalformedInput(CodingErrorAction.REPLACE)
+                                        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                                        .replaceWith(INVALID_BYTES)),
+                        MAX_LINE_LENGTH + 1),
                 1 << 16);
         this.fileName = fileName;
         this.format = format;
@@ -77,6 +80,10 @@ final class LogFileReader {
     SourceLine readDocument() throws IOException {
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             String location = fileName + ":" + ++lineNumber;
+            if (line.length() > MAX_LINE_LENGTH) {
+                progress.rejectLine(location, "the line has more than " + MAX_LINE_LENGTH + " characters");
+                continue;
+            }
             // Concatenated files have a byte order mark at the start of inner lines.
             String content = line.startsWith("\uFEFF") ? line.substring(1) : line;
             String json = content.isBlank() ? null : convertLine(content, location);

@@ -56,6 +56,13 @@ class LogFileReaderTest {
     }
 
     @Test
+    void overlongLineIsRejectedAlone() throws IOException {
+        String text = "{\"a\":1}\n" + "x".repeat(20 << 20) + "\r\n{\"b\":2}";
+        assertThat(readDocuments(text.getBytes(UTF_8), LineFormat.AUTO)).containsExactly("{\"a\":1}", "{\"b\":2}");
+        assertThat(progress.rejectedCount.sum()).isEqualTo(1);
+    }
+
+    @Test
     void indentedJsonAndArraysAreRefused() {
         for (String text : List.of("{\n \"a\": 1\n}", "[{\"a\":1}]", "[\n{\"a\":1}\n]")) {
             assertThatThrownBy(() -> readDocuments(text.getBytes(UTF_8), LineFormat.AUTO))

@@ -1,0 +1,40 @@
+package io.seqstore.cli.ingest;
+
+import java.io.IOException;
+import java.io.Reader;
+
+/** Drops the characters of each line past {@code maxLineLength}, which bounds the memory for reading a line. */
+final class LineTruncatingReader extends Reader {
+    private final Reader input;
+    private final int maxLineLength;
+    private long lineLength;
+
+    LineTruncatingReader(Reader input, int maxLineLength) {
+        this.input = input;
+        this.maxLineLength = maxLineLength;
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+        int endIndex = offset;
+        while (endIndex == offset && length > 0) {
+            int readCount = input.read(buffer, offset, length);
+            if (readCount < 0) {
+                return readCount;
+            }
+            for (int index = offset; index < offset + readCount; index++) {
+                char character = buffer[index];
+                lineLength = character == '\n' || character == '\r' ? 0 : lineLength + 1;
+                if (lineLength <= maxLineLength) {
+                    buffer[endIndex++] = character;
+                }
+            }
+        }
+        return endIndex - offset;
+    }
+
+    @Override
+    public void close() throws IOException {
+        input.close();
+    }
+}

@@ -18,6 +18,7 @@ final class OpenCopy {
     private final CopyContext context;
     private final CopyLog log;
     private final long creationIncarnation;
+    private final TombstoneExpiry tombstoneExpiry;
     private Role role;
     private @Nullable String previousPrimaryNode;
 
@@ -25,6 +26,7 @@ final class OpenCopy {
         this.context = context;
         log = context.getLog();
         creationIncarnation = log.getStore().getState().creationIncarnation();
+        tombstoneExpiry = new TombstoneExpiry(context);
         role = new ReplicaRole(context);
     }
 
@@ -79,6 +81,7 @@ final class OpenCopy {
 
     void flush() {
         if (!isInstalling()) {
+            tombstoneExpiry.expireIfDue();
             adoptMetadataTerm();
             context.getReads().startBarrier(role);
             do {

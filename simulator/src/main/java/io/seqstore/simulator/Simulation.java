@@ -46,7 +46,8 @@ public final class Simulation {
                 scheduler.drawElement(List.of(100, 1 << 20, 1 << 20)),
                 scheduler.drawElement(List.of(500, 1 << 20)),
                 scheduler.drawElement(List.of(200, 1 << 20)),
-                1 << 20);
+                1 << 20,
+                16_384);
         int replicaCount = scheduler.drawBoolean(0.85) ? 2 : 1;
         ClusterSpec spec = new ClusterSpec(
                 scheduler.drawBoolean(0.7) ? 3 : 4,

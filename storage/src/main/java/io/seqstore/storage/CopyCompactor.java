@@ -33,7 +33,9 @@ final class CopyCompactor {
 
     private volatile @Nullable DerivedData derivedData;
 
-    // Guarded by rewriteLock.
+    private volatile long expiredTombstoneSeqNo = -1;
+
+// Guarded by rewriteLock.
     private long scannedSeqNo = -1;
     private long droppableCount;
 
@@ -83,7 +85,9 @@ final class CopyCompactor {
         return derivedData;
     }
 
-    /** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
+    void expireTombstones(long seqNo) { expiredTombstoneSeqNo = seqNo; }
+
+/** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
     void runExclusively(CopyGuard.IoAction action) throws IOException {
         rewriteLock.lock();
         try {
@@ -150,7 +154,7 @@ final class CopyCompactor {
             derivedSummary =
                     derivedData == null ? input.files().derivedSummary() : derivedData.encodeSummary(limitSeqNo);
         }
-        Compaction compaction = new Compaction(input.files(), limitSeqNo, derivedSummary, this::checkNotCancelled);
+        Compaction compaction = new Compaction(input.files(), limitSeqNo, expiredTombstoneSeqNo, derivedSummary, this::checkNotCancelled);
         if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis)) {
             return;
         }

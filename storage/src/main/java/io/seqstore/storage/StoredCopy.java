@@ -147,6 +147,11 @@ public final class StoredCopy implements CopyStore {
                 .orElse(null);
     }
 
+    @Override
+    public void expireTombstones(long seqNo) {
+        compactor.expireTombstones(seqNo);
+    }
+
     /** As {@link #findOperation}, but returns null instead of reading a file or decompressing a block. */
     public @Nullable StoredOperation findCachedOperation(long seqNo) {
         return operationCache.findCachedOperation(stableHistory, log.getState().historyId(), seqNo);

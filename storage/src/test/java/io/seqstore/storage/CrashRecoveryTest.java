@@ -83,6 +83,7 @@ class CrashRecoveryTest {
         StoredCopy copy = copies.get(shard);
         List<Batch> tail = copy.getTailBatches();
         Batch tailBatch = tail.isEmpty() || random.nextBoolean() ? null : tail.get(random.nextInt(tail.size()));
+        copies.forEach(each -> each.expireTombstones(Long.MAX_VALUE));
         switch (random.nextInt(20)) {
             case 0 -> {
                 long fromSeqNo = tailBatch == null ? model.maxSeqNo + 1 : tailBatch.getFirstSeqNo();

@@ -110,6 +110,7 @@ class NodeStorageTest {
                         (shardId, cause) -> failures.add(cause));
                 ExecutorService readers = Executors.newFixedThreadPool(2)) {
             StoredCopy copy = storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
+            copy.expireTombstones(Long.MAX_VALUE);
             for (int round = 0; round < 20; round++) {
                 CopyModel expected = model.copyModel();
                 AtomicBoolean writing = new AtomicBoolean(true);

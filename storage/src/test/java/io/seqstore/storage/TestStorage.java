@@ -28,12 +28,14 @@ final class TestStorage {
     }
 
     void writeStableBatches(int batchCount) throws IOException {
+        copy.expireTombstones(Long.MAX_VALUE);
         model.writeStableBatches(storage, copy, batchCount, random);
     }
 
     void compactThroughCheckpoint() throws IOException {
         model.retentionFloor = model.checkpoint;
         model.appendState(copy);
+        copy.expireTombstones(model.checkpoint);
         copy.compact();
     }
 

@@ -23,6 +23,7 @@ public final class IndexSettings {
             new Setting<>("index.history.retention_period", "12h", IndexSettings::parseNonNegativeDuration);
     public static final Setting<Duration> DELAYED_TIMEOUT =
             new Setting<>("index.unassigned.node_left.delayed_timeout", "10m", IndexSettings::parseNonNegativeDuration);
+    public static final Setting<Duration> GC_DELETES = Setting.ofDuration("index.gc_deletes", "60s");
     public static final Setting<Duration> REFRESH_INTERVAL = Setting.ofDuration("index.refresh_interval", "1s");
     public static final Setting<Integer> MAX_RESULT_WINDOW =
             Setting.ofInt("index.max_result_window", 10_000, 1, Integer.MAX_VALUE);
@@ -40,6 +41,7 @@ public final class IndexSettings {
             MIN_IN_SYNC_COPIES,
             RETENTION_PERIOD,
             DELAYED_TIMEOUT,
+            GC_DELETES,
             REFRESH_INTERVAL,
             MAX_RESULT_WINDOW,
             TOTAL_FIELDS_LIMIT,
@@ -48,8 +50,8 @@ public final class IndexSettings {
     private static final String PREFIX = "index.";
 
     /** Elasticsearch settings that are stored without validation. */
-    private static final Pattern STORED_KEYS = Pattern.compile(
-            "index\\.(max_\\w+|codec|priority|format|mode|gc_deletes|auto_expand_replicas|compound_format"
+    private static final Pattern STORED_KEYS =
+            Pattern.compile("index\\.(max_\\w+|codec|priority|format|mode|auto_expand_replicas|compound_format"
                     + "|number_of_routing_shards|load_fixed_bitset_filters_eagerly|(analysis|analyze|append_only|allocation"
                     + "|codec|fielddata|highlight|indexing|lifecycle|mapping|merge|queries|query|replication|requests"
                     + "|routing|search|shard|soft_deletes|sort|store|translog|write)\\..+)");
@@ -73,6 +75,7 @@ public final class IndexSettings {
     private final int minInSyncCopies;
     private final long retentionPeriodMillis;
     private final long delayedTimeoutMillis;
+    private final long gcDeletesMillis;
     private final long refreshIntervalMillis;
 
     private IndexSettings(SortedMap<String, String> values) {
@@ -83,6 +86,7 @@ public final class IndexSettings {
                 replicaCount >= 2 || values.containsKey(MIN_IN_SYNC_COPIES.key()) ? get(MIN_IN_SYNC_COPIES) : 1;
         retentionPeriodMillis = get(RETENTION_PERIOD).toMillis();
         delayedTimeoutMillis = get(DELAYED_TIMEOUT).toMillis();
+        gcDeletesMillis = get(GC_DELETES).toMillis();
         refreshIntervalMillis = get(REFRESH_INTERVAL).toMillis();
     }
 
@@ -135,6 +139,11 @@ public final class IndexSettings {
 
     public long getDelayedTimeoutMillis() {
         return delayedTimeoutMillis;
+    }
+
+    /** Returns for how long, at least, the version of a deleted document is remembered. */
+    public long getGcDeletesMillis() {
+        return gcDeletesMillis;
     }
 
     /** Returns a negative value if only explicit refreshes bound the staleness of a search. */

@@ -44,6 +44,12 @@ public interface CopyStore {
     @Nullable
     DocumentVersion findVersion(String id);
 
+    /**
+     * Lets compaction remove the tombstones through {@code seqNo} from {@link #findVersion}. Later ones stay there even if
+     * their operations are dropped. The limit is not persisted, and is -1 at first.
+     */
+    void expireTombstones(long seqNo);
+
     /** Returns the stable operation with {@code seqNo}, or null if the slot is void or compacted. */
     @Nullable
     StoredOperation findOperation(long seqNo);

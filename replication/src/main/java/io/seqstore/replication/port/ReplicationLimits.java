@@ -8,9 +8,15 @@ package io.seqstore.replication.port;
  * @param catchUpBudgetBytes unacknowledged catch-up bytes that all primaries together may send to this host
  * @param chunkBytes the target size of one catch-up or file-copy message
  * @param fileCopyBytesPerSecond the rate at which this host receives files
+ * @param maxTrackedRetryCount per primary, the retried requests whose attempt numbers are remembered individually
  */
 public record ReplicationLimits(
-        int window, long maxQueuedWriteBytes, int catchUpBudgetBytes, int chunkBytes, long fileCopyBytesPerSecond) {
+        int window,
+        long maxQueuedWriteBytes,
+        int catchUpBudgetBytes,
+        int chunkBytes,
+        long fileCopyBytesPerSecond,
+        int maxTrackedRetryCount) {
     /** How far above its global checkpoint a primary assigns sequence numbers. A format constant. */
     public static final int WINDOW = 131_072;
 
@@ -20,6 +26,6 @@ public record ReplicationLimits(
     public static ReplicationLimits ofDefaults(long heapBytes, int hostCount) {
         int catchUpBudgetBytes = Math.clamp(heapBytes / 32, 4 * MEBIBYTE, 16 * MEBIBYTE) / hostCount;
         return new ReplicationLimits(
-                WINDOW, heapBytes / 8, catchUpBudgetBytes, MEBIBYTE / 2, 200L * MEBIBYTE / hostCount);
+                WINDOW, heapBytes / 8, catchUpBudgetBytes, MEBIBYTE / 2, 200L * MEBIBYTE / hostCount, 16_384);
     }
 }

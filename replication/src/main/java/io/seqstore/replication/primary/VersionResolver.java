@@ -89,7 +89,7 @@ final class VersionResolver {
         for (Batch batch : log.readBatches(firstSeqNo, firstSeqNo + request.getItemCount() - 1, Integer.MAX_VALUE)) {
             for (int index = batch.findCeilingIndex(firstSeqNo); index < batch.getOperationCount(); index++) {
                 if (batch.getRequestId(index).equals(request.getRequestId())) {
-                    setStoredResult(batch.getOperation(index), batch.getTerm());
+                    recoverResult(batch.getOperation(index), batch.getTerm());
                     answeredItems.set(batch.getItemIndex(index));
                 }
             }
@@ -101,6 +101,22 @@ final class VersionResolver {
                 failWithUnknownOutcome(index, "the result of the first attempt was compacted");
                 answeredItems.set(index);
             }
+        }
+    }
+
+    /** If the operation built on one that was rolled back, its stored predecessor is not the one that it was resolved against. */
+    private void recoverResult(Operation operation, long term) {
+        WriteItem item = request.getItem(operation.itemIndex());
+        boolean internal = item.versionType() == VersionType.INTERNAL;
+        if (item.action() == WriteAction.CREATE || (internal && operation.version() == 1)) {
+            setStoredResult(operation, term, false);
+        } else if (item.ifSeqNo() != Operation.NO_SEQ_NO || (internal && item.action() == WriteAction.DELETE)) {
+            setStoredResult(operation, term, true);
+        } else if (item.action() == WriteAction.UPDATE
+                && operation.seqNo() > retryGuard.getLowestRolledBackSeqNo(term)) {
+            failWithUnknownOutcome(operation.itemIndex(), "the update may have built on a write that was rolled back");
+        } else {
+            setStoredResult(operation, term, operation.previousSeqNo() != Operation.NO_SEQ_NO);
         }
     }
 
@@ -233,11 +249,10 @@ final class VersionResolver {
         if (item.id() != null) {
             stagedById.put(item.id(), staged);
         }
-        setStoredResult(operation, log.getTerm());
+        setStoredResult(operation, log.getTerm(), operation.previousSeqNo() != Operation.NO_SEQ_NO);
     }
 
-    private void setStoredResult(Operation operation, long term) {
-        boolean existed = operation.previousSeqNo() != Operation.NO_SEQ_NO;
+    private void setStoredResult(Operation operation, long term, boolean existed) {
         WriteOutcome outcome = switch (operation.type()) {
             case INDEX -> existed ? WriteOutcome.UPDATED : WriteOutcome.CREATED;
             case DELETE -> existed ? WriteOutcome.DELETED : WriteOutcome.NOT_FOUND;

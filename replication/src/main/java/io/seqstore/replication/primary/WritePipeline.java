@@ -42,6 +42,12 @@ final class WritePipeline {
     private long queuedBytes;
     private long highestAcknowledgedSeqNo;
 
+    /**
+     * The last slot of a write that timed out. Its batch stays in the heap although the node no longer counts it as
+     * pending, so nothing more is stamped until it is stable.
+     */
+    private long abandonedSeqNo = -1;
+
     private record QueuedWrite(
             WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback, long deadlineMillis) {
         long estimateBytes() {
@@ -58,7 +64,7 @@ final class WritePipeline {
         this.log = copy.getLog();
         this.group = group;
         this.confirmation = confirmation;
-        retryGuard = new RetryGuard(log);
+        retryGuard = new RetryGuard(log, copy.getLimits().maxTrackedRetryCount());
         highestAcknowledgedSeqNo = log.getMaxSeqNo();
     }
 
@@ -84,7 +90,7 @@ final class WritePipeline {
     }
 
     void executeQueuedWrites() {
-        while (!queuedWrites.isEmpty() && copy.hasMinInSyncCopies()) {
+        while (!queuedWrites.isEmpty() && copy.hasMinInSyncCopies() && abandonedSeqNo <= log.getGlobalCheckpoint()) {
             QueuedWrite write = queuedWrites.getFirst();
             if (log.getMaxSeqNo() + write.request().getItemCount()
                     > log.getGlobalCheckpoint() + copy.getLimits().window()) {
@@ -193,6 +199,7 @@ final class WritePipeline {
                 return;
             }
             writes.remove();
+            abandonedSeqNo = Math.max(abandonedSeqNo, write.lastSeqNo());
             write.callback().accept(new AttemptResult.Uncertain(createFailure(reason)));
         }
     }

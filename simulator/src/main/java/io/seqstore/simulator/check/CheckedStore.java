@@ -172,6 +172,11 @@ public final class CheckedStore implements CopyStore {
     }
 
     @Override
+    public void expireTombstones(long seqNo) {
+        store.expireTombstones(seqNo);
+    }
+
+    @Override
     public long findRequest(RequestId requestId) {
         return store.findRequest(requestId);
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Delays, reorders, loses and duplicates messages, blocks one-way links, and lets scripted tests hold chosen messages. */
 public final class SimulatedNetwork {
@@ -14,6 +15,7 @@ public final class SimulatedNetwork {
     private final List<Runnable> heldDeliveries = new ArrayList<>();
     private Conditions conditions = Conditions.RELIABLE;
     private Predicate<Envelope> holdFilter = _ -> false;
+    private @Nullable Link heldLink;
     private long shardMessageCount;
 
     /** A message takes 1 ms plus up to {@code jitterMillis}; with {@code longDelayProbability} it takes up to 3 s more. */
@@ -49,6 +51,11 @@ public final class SimulatedNetwork {
     /** Holds back the replication messages that match {@code filter}, which replaces the previous filter. */
     public void holdMessages(Predicate<Envelope> filter) {
         holdFilter = filter;
+    }
+
+    /** Holds back the next message of any kind on one link. */
+    public void holdNextMessage(String sender, String receiver) {
+        heldLink = new Link(sender, receiver);
     }
 
     /** Stops holding messages. Those already held are lost unless {@link #deliverHeldMessages} follows. */
@@ -101,7 +108,10 @@ public final class SimulatedNetwork {
     }
 
     void sendAtMostOnce(String sender, String receiver, Runnable delivery) {
-        if (!isBlocked(sender, receiver) && !scheduler.drawBoolean(conditions.lossProbability())) {
+        if (heldLink != null && heldLink.equals(new Link(sender, receiver))) {
+            heldLink = null;
+            heldDeliveries.add(delivery);
+        } else if (!isBlocked(sender, receiver) && !scheduler.drawBoolean(conditions.lossProbability())) {
             long extraMillis =
                     scheduler.drawBoolean(conditions.longDelayProbability()) ? scheduler.drawMillis(3_000) : 0;
             scheduler.scheduleEvent(

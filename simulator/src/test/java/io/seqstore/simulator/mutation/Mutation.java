@@ -42,7 +42,9 @@ enum Mutation {
     RETRY_OVER_DEPENDENT_WRITE(
             "primary/VersionResolver", "retryGuard.mayDependOnRolledBackAttempt(attempt, current)", "false"),
     EXECUTE_OVERTAKEN_ATTEMPT(
-            "primary/RetryGuard", "attempt.number() < latestAttemptNumbers.getOrDefault(requestId, 0)", "false"),
+            "primary/RetryGuard",
+            "attempt.number() < latestAttemptNumbers.getOrDefault(requestId, assumedNumber)",
+            "false"),
     NO_GAP_REPAIR("primary/PeerSession", "lostSlots.forEachRange(stream::resendRange);", ""),
     NO_RETENTION_FOR_ABSENT_COPY("primary/ReplicationGroup", "|| isWithinRetention(peer)", ""),
     REPLAY_COMPACTED_HISTORY("primary/PeerSession", "report.globalCheckpoint() < unreplayableSeqNo", "false"),

@@ -2,7 +2,10 @@ package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.batch.VersionType;
+import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.RecoveryStatus;
 import io.seqstore.replication.port.ReplicationLimits;
@@ -22,7 +25,7 @@ class RetentionScenarioTest extends Scenario {
     ClusterSpec getSpec() {
         return ClusterSpec.DEFAULT
                 .withRetentionMillis(RETENTION_MILLIS)
-                .withLimits(new ReplicationLimits(ReplicationLimits.WINDOW, 1 << 20, 1_000, 200, 5_000));
+                .withLimits(new ReplicationLimits(ReplicationLimits.WINDOW, 1 << 20, 1_000, 200, 5_000, 16_384));
     }
 
     @Test
@@ -93,6 +96,23 @@ class RetentionScenarioTest extends Scenario {
 
         assertThat(sessionIdsByPayload.get(ToReplica.Replicate.class))
                 .isGreaterThan(sessionIdsByPayload.get(ToReplica.SnapshotOffer.class));
+    }
+
+    @Test
+    void compactedTombstoneRejectsOlderVersionsUntilItExpires() {
+        WriteItem olderWrite = new WriteItem(WriteAction.INDEX, "a", null, -1, 0, VersionType.EXTERNAL, 3);
+        writeItems(new WriteItem(WriteAction.DELETE, "a", null, -1, 0, VersionType.EXTERNAL, 5));
+        compactAfter(55_000);
+        assertThat(replicaB.getProcess().findStore(shardId).getUnreplayableSeqNo())
+                .isZero();
+        promoteCopy(replicaB);
+        assertThat(writeItems(olderWrite).getOutcome(0)).isEqualTo(WriteOutcome.FAILED);
+
+        scheduler.runFor(70_000);
+        indexDocument("b");
+        indexDocument("b");
+        compactAfter(1_000);
+        assertThat(writeItems(olderWrite).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
     }
 
     private void overwriteWithoutReplicaA() {

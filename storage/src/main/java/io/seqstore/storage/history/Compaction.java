@@ -34,6 +34,7 @@ public final class Compaction {
 
     private final FileSet input;
     private final long limitSeqNo;
+private final long expiredTombstoneSeqNo;
     private final byte[] derivedSummary;
     private final Runnable cancellationCheck;
     private final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
@@ -42,10 +43,14 @@ public final class Compaction {
     private final List<DataFile> replacedFiles = new ArrayList<>();
     private @Nullable IdRun outputRun;
 
-    /** @param cancellationCheck called often; it throws to abandon the work */
-    public Compaction(FileSet input, long limitSeqNo, byte[] derivedSummary, Runnable cancellationCheck) {
+    /**
+ * @param expiredTombstoneSeqNo later tombstones keep their id entries, which reject writes with older versions
+ * @param cancellationCheck called often; it throws to abandon the work
+ */
+    public Compaction(FileSet input, long limitSeqNo, long expiredTombstoneSeqNo, byte[] derivedSummary, Runnable cancellationCheck) {
         this.input = input;
         this.limitSeqNo = limitSeqNo;
+this.expiredTombstoneSeqNo = expiredTombstoneSeqNo;
         this.derivedSummary = derivedSummary;
         this.cancellationCheck = cancellationCheck;
     }
@@ -154,8 +159,9 @@ public final class Compaction {
             return true;
         }
         long requestMillis = entry.key().getRequestMillis();
-        return requestMillis >= 0
-                && (limitSeqNo - seqNo < REQUEST_RETENTION_SEQ_NOS
-                        || nowMillis - requestMillis < REQUEST_RETENTION_MILLIS);
+        if (requestMillis < 0) {
+            return seqNo > expiredTombstoneSeqNo;
+        }
+        return limitSeqNo - seqNo < REQUEST_RETENTION_SEQ_NOS || nowMillis - requestMillis < REQUEST_RETENTION_MILLIS;
     }
 }

@@ -1,0 +1,27 @@
+package io.seqstore.replication;
+
+import io.seqstore.replication.copy.CopyContext;
+
+/** Expires each tombstone of a copy after one to two times {@code index.gc_deletes} of this process's running time. */
+final class TombstoneExpiry {
+    private final CopyContext copy;
+    private long sampledCheckpoint;
+    private long sampleMillis;
+
+    TombstoneExpiry(CopyContext copy) {
+        this.copy = copy;
+        sampleCheckpoint();
+    }
+
+    void expireIfDue() {
+        if (copy.getNowMillis() - sampleMillis >= copy.getIndex().settings().getGcDeletesMillis()) {
+            copy.getLog().getStore().expireTombstones(sampledCheckpoint);
+            sampleCheckpoint();
+        }
+    }
+
+    private void sampleCheckpoint() {
+        sampledCheckpoint = copy.getLog().getGlobalCheckpoint();
+        sampleMillis = copy.getNowMillis();
+    }
+}

@@ -1,0 +1,77 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteResults;
+import io.seqstore.replication.port.ReplicationLimits;
+import io.seqstore.simulator.cluster.ClusterSpec;
+import io.seqstore.simulator.cluster.Reply;
+import io.seqstore.simulator.cluster.SimulatedClient;
+import org.junit.jupiter.api.Test;
+
+class RetryScenarioTest extends Scenario {
+    @Override
+    ClusterSpec getSpec() {
+        return ClusterSpec.DEFAULT.withLimits(
+                new ReplicationLimits(ReplicationLimits.WINDOW, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1));
+    }
+
+    @Test
+    void delayedAttemptIsRejectedAfterTheRecordOfItsRetryIsEvicted() {
+        indexDocument("a");
+        for (int count = 0; count < 2; count++) {
+            network.holdNextMessage(SimulatedClient.ADDRESS, primary.getName());
+            assertThat(awaitResult(startWrite(WriteAction.CREATE, "a"))
+                            .getFailure(0)
+                            .getStatus())
+                    .isEqualTo(409);
+        }
+        awaitResult(startWrite(WriteAction.DELETE, "a"));
+
+        assertThat(network.deliverHeldMessages()).isEqualTo(2);
+        scheduler.runFor(100);
+
+        assertSeqNoOnAllCopies("a", -1);
+        assertThat(measureMillis(() -> indexDocument("b"))).isLessThan(20);
+    }
+
+    @Test
+    void retriedCreateKeepsItsOutcomeAfterTheDeleteBeforeItIsRolledBack() {
+        assertThat(retryAfterRolledBackDelete(WriteAction.CREATE).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
+    }
+
+    @Test
+    void retriedUpsertIsNotReportedAsAnUpdateAfterTheDeleteBeforeItIsRolledBack() {
+        WriteResults results = retryAfterRolledBackDelete(WriteAction.UPDATE);
+
+        assertThat(results.getOutcome(0)).isEqualTo(WriteOutcome.FAILED);
+        assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
+    }
+
+    @Test
+    void primaryStampsNothingMoreWhileATimedOutWriteIsUnstable() {
+        controller.setQuorum(false);
+        replicaA.getProcess().setPaused(true);
+        startWrite(WriteAction.INDEX, "a");
+        scheduler.runFor(11_000);
+
+        awaitFailure(startWrite(WriteAction.INDEX, "b"));
+        assertThat(getStatus(primary).maxSeqNo()).isZero();
+
+        replicaA.getProcess().setPaused(false);
+        assertThat(indexDocument("c").hasFailures()).isFalse();
+        assertThat(readSeqNo(replicaA, "a")).isZero();
+    }
+
+    private WriteResults retryAfterRolledBackDelete(WriteAction action) {
+        indexDocument("a");
+        network.holdMessages(matchSlot(replicaA, 1));
+        network.blockLink(primary.getName(), SimulatedClient.ADDRESS);
+        startWrite(WriteAction.DELETE, "a");
+        Reply<WriteResults> reply = startWrite(action, "a");
+        promoteCopy(replicaA);
+        return awaitResult(reply);
+    }
+}

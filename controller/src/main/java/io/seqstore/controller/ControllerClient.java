@@ -16,6 +16,7 @@ import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.ClusterWitness;
+import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
 import io.seqstore.controller.client.NodeNameFile;
@@ -70,6 +71,7 @@ public final class ControllerClient implements AutoCloseable {
     private final Settings settings;
     private final Transport transport;
     private final String nodeName;
+    private final IncarnationFile incarnationFile;
     private final LeaderRequests leaderRequests;
     private final MetadataSubscription subscription;
     private final ShardRequestBatcher shardRequests;
@@ -86,6 +88,7 @@ public final class ControllerClient implements AutoCloseable {
         nodeName = settings.get(NodeSettings.NODE_NAME);
         Path dataDirectory = Files.createDirectories(settings.get(NodeSettings.PATH_DATA));
         NodeNameFile.verifyName(dataDirectory, nodeName);
+        incarnationFile = new IncarnationFile(dataDirectory);
         leaderRequests = new LeaderRequests(transport, executor);
         subscription = new MetadataSubscription(
                 transport,
@@ -128,16 +131,20 @@ public final class ControllerClient implements AutoCloseable {
                 roles.contains("data"));
         long processId = ThreadLocalRandom.current().nextLong();
         long startPosition = logPosition.getAsLong();
-        return attemptRegistration(metadata -> {
-                    NodeMetadata previous = metadata.findNode(nodeName);
-                    return new Command.RegisterNode(
-                            descriptor,
-                            previous == null ? 0 : previous.incarnation(),
-                            processId,
-                            diskId,
-                            startPosition);
-                })
-                .thenApply(committed -> adoptIncarnation(committed.value));
+        return attemptRegistration(metadata -> Command.RegisterNode.of(
+                        descriptor,
+                        metadata.findNode(nodeName),
+                        processId,
+                        diskId,
+                        incarnationFile.getIncarnation(),
+                        startPosition))
+                .thenApplyAsync(
+                        committed -> {
+                            incarnationFile.recordIncarnation(
+                                    committed.metadata.getNode(nodeName).oldestTrustedIncarnation());
+                            return adoptIncarnation(committed.value);
+                        },
+                        diskExecutor);
     }
 
     /** Returns {@link ClusterMetadata#EMPTY} until a controller has answered. */

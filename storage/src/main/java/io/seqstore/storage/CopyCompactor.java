@@ -35,7 +35,7 @@ final class CopyCompactor {
 
     private volatile long expiredTombstoneSeqNo = -1;
 
-// Guarded by rewriteLock.
+    // Guarded by rewriteLock.
     private long scannedSeqNo = -1;
     private long droppableCount;
 
@@ -85,9 +85,11 @@ final class CopyCompactor {
         return derivedData;
     }
 
-    void expireTombstones(long seqNo) { expiredTombstoneSeqNo = seqNo; }
+    void expireTombstones(long seqNo) {
+        expiredTombstoneSeqNo = seqNo;
+    }
 
-/** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
+    /** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
     void runExclusively(CopyGuard.IoAction action) throws IOException {
         rewriteLock.lock();
         try {
@@ -154,7 +156,8 @@ final class CopyCompactor {
             derivedSummary =
                     derivedData == null ? input.files().derivedSummary() : derivedData.encodeSummary(limitSeqNo);
         }
-        Compaction compaction = new Compaction(input.files(), limitSeqNo, expiredTombstoneSeqNo, derivedSummary, this::checkNotCancelled);
+        Compaction compaction = new Compaction(
+                input.files(), limitSeqNo, expiredTombstoneSeqNo, derivedSummary, this::checkNotCancelled);
         if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis)) {
             return;
         }

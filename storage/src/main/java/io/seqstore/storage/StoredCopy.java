@@ -173,6 +173,11 @@ public final class StoredCopy implements CopyStore {
     }
 
     @Override
+    public long getForgottenRequestMillis() {
+        return stableHistory.getFiles().forgottenRequestMillis();
+    }
+
+    @Override
     public long getUnreplayableSeqNo() {
         return historyReader.getUnreplayableSeqNo();
     }

@@ -7,10 +7,12 @@ import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An input of {@link ControllerStateMachine}. Applying a command twice in a row has the effect of applying it once. */
 public sealed interface Command {
@@ -71,6 +73,31 @@ public sealed interface Command {
     record RegisterNode(
             NodeDescriptor descriptor, long previousIncarnation, long processId, String diskId, long logPosition)
             implements Command {
+        /** The position of a disk that is known to be old. */
+        public static final long OLD_DISK_POSITION = -1;
+
+        /**
+         * Registers the successor of {@code previous}.
+         *
+         * @param diskIncarnation the incarnation recorded on the disk. A disk from before the node last returned to an old
+         *     image belongs to an abandoned log, whose positions can exceed the current ones.
+         */
+        public static RegisterNode of(
+                NodeDescriptor descriptor,
+                @Nullable NodeMetadata previous,
+                long processId,
+                String diskId,
+                long diskIncarnation,
+                long logPosition) {
+            boolean abandoned = previous != null && diskIncarnation < previous.oldestTrustedIncarnation();
+            return new RegisterNode(
+                    descriptor,
+                    previous == null ? 0 : previous.incarnation(),
+                    processId,
+                    diskId,
+                    abandoned ? OLD_DISK_POSITION : logPosition);
+        }
+
         @Override
         public void writeTo(WireWriter writer) {
             descriptor.writeTo(writer.writeByte(2));

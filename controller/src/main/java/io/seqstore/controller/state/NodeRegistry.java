@@ -59,7 +59,9 @@ final class NodeRegistry {
                 throw StoreException.ofIllegalArgument(
                         "node.name [" + name + "] is in use by the node at " + node.transportEndpoint());
             }
-            if (sameDisk && command.logPosition() >= previous.logPosition) {
+            if (sameDisk
+                    && command.logPosition() != Command.RegisterNode.OLD_DISK_POSITION
+                    && command.logPosition() >= previous.logPosition) {
                 oldestTrustedIncarnation = node.oldestTrustedIncarnation();
             }
             if (!command.descriptor().hasDataRole()

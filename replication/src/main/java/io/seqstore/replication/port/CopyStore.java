@@ -55,10 +55,13 @@ public interface CopyStore {
     StoredOperation findOperation(long seqNo);
 
     /**
-     * Returns the lowest stable sequence number stamped for a request, or -1. The entry must outlive the compaction of
-     * the request's operations, or a late retry would take effect twice. Called once per write request.
+     * Returns the lowest stable sequence number stamped for a request, or -1. The entry outlives the compaction of the
+     * request's operations. Called once per write request.
      */
     long findRequest(RequestId requestId);
+
+    /** Returns the highest timestamp of a request whose entry has expired, or -1. Read it after {@link #findRequest}. */
+    long getForgottenRequestMillis();
 
     /** Returns the highest sequence number that compaction dropped, or -1. Thread-safe; raised before the drop is visible. */
     long getUnreplayableSeqNo();

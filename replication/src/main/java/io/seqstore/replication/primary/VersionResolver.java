@@ -78,6 +78,9 @@ final class VersionResolver {
         VersionResolver resolver = new VersionResolver(copy, retryGuard, request, attempt);
         if (heldSeqNo >= 0) {
             resolver.recoverResults(heldSeqNo);
+        } else if (attempt.followsUncertainAttempt()
+                && request.getRequestId().getTimestampMillis() <= log.getStore().getForgottenRequestMillis()) {
+            resolver.failUnansweredItems();
         }
         return resolver.resolveRemainingItems(mappingVersion);
     }
@@ -95,12 +98,16 @@ final class VersionResolver {
             }
         }
         if (firstSeqNo <= log.getStore().getUnreplayableSeqNo()) {
-            for (int index = answeredItems.nextClearBit(0);
-                    index < request.getItemCount();
-                    index = answeredItems.nextClearBit(index)) {
-                failWithUnknownOutcome(index, "the result of the first attempt was compacted");
-                answeredItems.set(index);
-            }
+            failUnansweredItems();
+        }
+    }
+
+    private void failUnansweredItems() {
+        for (int index = answeredItems.nextClearBit(0);
+                index < request.getItemCount();
+                index = answeredItems.nextClearBit(index)) {
+            failWithUnknownOutcome(index, "the result of the first attempt was compacted");
+            answeredItems.set(index);
         }
     }
 

@@ -182,6 +182,11 @@ public final class CheckedStore implements CopyStore {
     }
 
     @Override
+    public long getForgottenRequestMillis() {
+        return store.getForgottenRequestMillis();
+    }
+
+    @Override
     public long getUnreplayableSeqNo() {
         return store.getUnreplayableSeqNo();
     }

@@ -188,11 +188,12 @@ public final class NodeProcess {
         String name = node.getName();
         SimulatedController controller = cluster.getController();
         NodeMetadata previous = controller.getMetadata().findNode(name);
-        Command command = new Command.RegisterNode(
+        Command command = Command.RegisterNode.of(
                 new NodeDescriptor(name, name, name, UNUSED_ENDPOINT, UNUSED_ENDPOINT, false, true),
-                previous == null ? 0 : previous.incarnation(),
+                previous,
                 processId,
                 diskId,
+                node.getDiskIncarnation(),
                 reportedPosition);
         cluster.getNetwork()
                 .sendMessage(
@@ -210,8 +211,9 @@ public final class NodeProcess {
     }
 
     private void startHost(long registeredIncarnation, ClusterMetadata current) {
-        if (host == null) {
+        if (host == null && isRunning()) {
             incarnation = registeredIncarnation;
+            node.setDiskIncarnation(current.getNode(node.getName()).oldestTrustedIncarnation());
             host = new ShardHost(
                     new HostConfig(
                             node.getName(),

@@ -13,6 +13,8 @@ import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +25,18 @@ public final class SimulatedNode {
     private final Scheduler scheduler;
     private final String name;
     private MemoryDisk disk = new MemoryDisk();
-    private @Nullable MemoryDisk diskImage;
+    private final List<DiskImage> diskImages = new ArrayList<>();
+    private long diskIncarnation;
     private int diskGeneration;
+    private int lastDiskGeneration;
     private @Nullable NodeProcess process;
     private long highestDurablePosition;
     private boolean lostWrites;
     private boolean mediaDamaged;
     private int syncMillis = 1;
     private long clockOffsetMillis;
+
+    private record DiskImage(MemoryDisk disk, int generation, long incarnation) {}
 
     /** Unwinds a process from inside a file operation. */
     static final class ProcessCrash extends Error {
@@ -121,12 +127,14 @@ public final class SimulatedNode {
     public void eraseDisk() {
         endProcess("loses its disk");
         cluster.getCoverage().countState(Coverage.State.EMPTY_DISK);
-        diskGeneration++;
-        replaceDisk(new MemoryDisk());
+        replaceDisk(new DiskImage(new MemoryDisk(), ++lastDiskGeneration, 0));
     }
 
     public void saveDiskImage() {
-        diskImage = mediaDamaged ? null : disk.copyAfterPowerLoss(scheduler.getRandom());
+        if (!mediaDamaged) {
+            diskImages.add(
+                    new DiskImage(disk.copyAfterPowerLoss(scheduler.getRandom()), diskGeneration, diskIncarnation));
+        }
     }
 
     /** Inverts a random byte of a random file whose path ends with {@code pathSuffix}. */
@@ -150,13 +158,12 @@ public final class SimulatedNode {
     }
 
     /**
-     * Ends the process and restores the saved image, if any.
+     * Ends the process and restores the oldest saved image that has not been restored, if any.
      *
      * @param detectable whether the controller has persisted the node's last log position
      */
     public void restoreDiskImage(boolean detectable) {
-        MemoryDisk image = diskImage;
-        if (image == null) {
+        if (diskImages.isEmpty()) {
             return;
         }
         endProcess("returns to an old disk image");
@@ -167,7 +174,7 @@ public final class SimulatedNode {
             cluster.getController()
                     .commitCommand(new Command.RecordLogPosition(name, incarnation, highestDurablePosition));
         }
-        replaceDisk(image);
+        replaceDisk(diskImages.removeFirst());
     }
 
     /** Cuts the power after {@code operationCount} more file operations, which may be those of the next recovery. */
@@ -209,6 +216,14 @@ public final class SimulatedNode {
         clockOffsetMillis = millis;
     }
 
+    long getDiskIncarnation() {
+        return diskIncarnation;
+    }
+
+    void setDiskIncarnation(long incarnation) {
+        diskIncarnation = incarnation;
+    }
+
     boolean hasLostWrites() {
         return lostWrites;
     }
@@ -228,12 +243,13 @@ public final class SimulatedNode {
         }
     }
 
-    private void replaceDisk(MemoryDisk newDisk) {
+    private void replaceDisk(DiskImage image) {
         scheduler.traceEvent(name, "has another disk");
-        disk = newDisk;
+        disk = image.disk();
+        diskGeneration = image.generation();
+        diskIncarnation = image.incarnation();
         mediaDamaged = false;
         lostWrites = true;
-        diskImage = null;
         highestDurablePosition = 0;
         cluster.getChecker().recordDiskLoss(name);
     }

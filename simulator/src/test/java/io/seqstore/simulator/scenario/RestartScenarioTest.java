@@ -52,6 +52,30 @@ class RestartScenarioTest extends Scenario {
     }
 
     @Test
+    void longerImageOfAnAbandonedLogIsNotPromoted() {
+        replicaA.saveDiskImage();
+        for (int count = 0; count < 20; count++) {
+            indexDocument("a");
+            scheduler.runFor(1_000);
+        }
+        replicaA.saveDiskImage();
+        cluster.getNodes().forEach(node -> node.getProcess().compactCopy(shardId));
+        replicaA.restoreDiskImage(true);
+        replicaA.startProcess();
+        cluster.runUntilConverged();
+        long seqNo = indexDocument("a").getSeqNo(0);
+
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        replicaA.restoreDiskImage(true);
+        replicaA.startProcess();
+        scheduler.runFor(20_000);
+
+        assertThat(getStatus(replicaA).primary()).isFalse();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
     void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
         cluster.getModel(shardId).abandonHistory();
         restartAloneFromOldImage(false);

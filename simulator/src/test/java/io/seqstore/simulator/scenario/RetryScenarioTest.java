@@ -2,13 +2,17 @@ package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.replication.port.ReplicationLimits;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedClient;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetryScenarioTest extends Scenario {
@@ -48,6 +52,31 @@ class RetryScenarioTest extends Scenario {
 
         assertThat(results.getOutcome(0)).isEqualTo(WriteOutcome.FAILED);
         assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
+    }
+
+    @Test
+    void retryDoesNotExecuteAgainAfterItsRequestIdHasExpired() {
+        WriteRequest request = new WriteRequest.Builder()
+                .addItem(WriteItem.of(WriteAction.INDEX, "a", null), new byte[1])
+                .build(RequestId.generate(0, scheduler.getRandom(), 0, 1));
+        List<Runnable> repairs = cluster.getNodes().stream()
+                .map(node -> network.blockLink(node.getName(), SimulatedClient.ADDRESS))
+                .toList();
+        startWrite(WriteAction.INDEX, "a");
+        Reply<WriteResults> reply = cluster.getClient().sendWrite(shardId, request);
+        for (int count = 0; count < 9; count++) {
+            scheduler.runFor(50);
+            promoteCopy(count % 2 == 0 ? replicaA : replicaB);
+        }
+        scheduler.runFor(1_000);
+        replicaA.getProcess().compactCopy(shardId);
+        assertThat(replicaA.getProcess().findStore(shardId).findRequest(request.getRequestId()))
+                .isNegative();
+
+        repairs.forEach(Runnable::run);
+
+        assertThat(awaitResult(reply).getFailure(0).getReason()).contains("outcome unknown");
+        assertSeqNoOnAllCopies("a", 1);
     }
 
     @Test

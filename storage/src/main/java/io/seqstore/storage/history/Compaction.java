@@ -34,7 +34,7 @@ public final class Compaction {
 
     private final FileSet input;
     private final long limitSeqNo;
-private final long expiredTombstoneSeqNo;
+    private final long expiredTombstoneSeqNo;
     private final byte[] derivedSummary;
     private final Runnable cancellationCheck;
     private final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
@@ -42,15 +42,21 @@ private final long expiredTombstoneSeqNo;
     private final List<DataFile> createdFiles = new ArrayList<>();
     private final List<DataFile> replacedFiles = new ArrayList<>();
     private @Nullable IdRun outputRun;
+    private long forgottenRequestMillis = -1;
 
     /**
- * @param expiredTombstoneSeqNo later tombstones keep their id entries, which reject writes with older versions
- * @param cancellationCheck called often; it throws to abandon the work
- */
-    public Compaction(FileSet input, long limitSeqNo, long expiredTombstoneSeqNo, byte[] derivedSummary, Runnable cancellationCheck) {
+     * @param expiredTombstoneSeqNo later tombstones keep their id entries, which reject writes with older versions
+     * @param cancellationCheck called often; it throws to abandon the work
+     */
+    public Compaction(
+            FileSet input,
+            long limitSeqNo,
+            long expiredTombstoneSeqNo,
+            byte[] derivedSummary,
+            Runnable cancellationCheck) {
         this.input = input;
         this.limitSeqNo = limitSeqNo;
-this.expiredTombstoneSeqNo = expiredTombstoneSeqNo;
+        this.expiredTombstoneSeqNo = expiredTombstoneSeqNo;
         this.derivedSummary = derivedSummary;
         this.cancellationCheck = cancellationCheck;
     }
@@ -127,7 +133,7 @@ this.expiredTombstoneSeqNo = expiredTombstoneSeqNo;
                 current.withRun(input.runs(), requireNonNull(outputRun)).runs(),
                 limitSeqNo,
                 Math.max(input.unreplayableSeqNo(), droppedSeqNos.last()),
-                input.forgottenRequestMillis(),
+                Math.max(input.forgottenRequestMillis(), forgottenRequestMillis),
                 derivedSummary);
     }
 
@@ -162,6 +168,10 @@ this.expiredTombstoneSeqNo = expiredTombstoneSeqNo;
         if (requestMillis < 0) {
             return seqNo > expiredTombstoneSeqNo;
         }
-        return limitSeqNo - seqNo < REQUEST_RETENTION_SEQ_NOS || nowMillis - requestMillis < REQUEST_RETENTION_MILLIS;
+        if (limitSeqNo - seqNo < REQUEST_RETENTION_SEQ_NOS || nowMillis - requestMillis < REQUEST_RETENTION_MILLIS) {
+            return true;
+        }
+        forgottenRequestMillis = Math.max(forgottenRequestMillis, requestMillis);
+        return false;
     }
 }

@@ -44,14 +44,14 @@ Five failures were the simulator's own or a documented limit:
 | 3001687 | The P5 check took files recreated before a delayed admission for the admitted ones. | It compares incarnations. |
 | 3117230 | The log position reported before restoring an old image came from a recreated WAL, so the image was undetectable. | It reports the highest position of that disk. |
 | 3284792 | An injected crash escaped from a flush. | It is caught there too. |
-| 5396553 | A flipped byte in the last WAL frame of the only in-sync copy, then a power loss that dropped the end marker. The frame looked torn and was discarded without an error. This is the limit stated in `docs/storage-format.md`; it is not fixed. | A disk with a flipped byte no longer loses unsynced writes. |
+| 5396553 | A flipped byte in the last WAL frame of the only in-sync copy, then a power loss that dropped the end marker. The frame looked torn and was discarded without an error. | At first, a disk with a flipped byte no longer lost unsynced writes. Now the WAL has sector stamps. |
 | 7806233 | Files with a corrupt manifest were replaced just after a delayed admission of their earlier incarnation, and the check took them for intact. | The check exempts a damaged disk under an earlier incarnation. |
 
 A second reading of the code, without replaying the seeds, accepted four of these changes. They correct the harness or exempt
 one narrow case, and the checks on acknowledged writes are unchanged. It also accepted the rule that an item with status 429
-must never take effect. The change for seed 5396553 is **not** as strict as before: it removes power loss from every disk with
-a flipped byte in any file, where the limit concerns only the last WAL frame. That combination is now untested, and the loss
-is listed in `docs/guarantees.md`.
+must never take effect. The change for seed 5396553 was **not** as strict as before: it removed power loss from every disk with
+a flipped byte in any file, where the limit concerned only the last WAL frame. It was reverted when
+[sector stamps](120-torn-or-corrupt.md) fixed the loss.
 
 ## Runs
 

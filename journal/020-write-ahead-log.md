@@ -38,6 +38,7 @@ A frame header is written only after the previous fsync returned, so a later hea
 corruption. That leaves the last frame, which is acknowledged too. A checkpoint file would need a second fsync per
 commit. Instead an unsynced end marker follows each fsync, at the cost of one 16-byte write. It must not take a
 position of its own: a power loss could keep the next frame and drop the marker, which would look like corruption.
+A power loss can drop the marker, so it is not enough: see [sector stamps](120-torn-or-corrupt.md).
 
 After a failed fsync, Linux keeps the pages readable but clean, so a restarted process would read a frame that is not
 on the disk. Recovery therefore writes and syncs again a last frame that has no marker.

@@ -9,9 +9,7 @@ import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,36 +54,21 @@ class CorruptionTest {
         test.writeStableBatches(8);
         List<Path> files = test.findFiles(".wal");
         assertThat(files).hasSizeGreaterThan(1);
-        test.disk.openForWrite(files.getLast()).sync();
-        TreeMap<Long, Path> filesByPosition = new TreeMap<>();
-        files.forEach(path -> filesByPosition.put(
-                HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, 16), path));
-        for (long position = 0; position < test.storage.getDurablePosition(); position++) {
-            MemoryDisk disk = test.disk.copyAfterPowerLoss(test.random);
-            disk.corruptByte(
-                    filesByPosition.floorEntry(position).getValue(), position - filesByPosition.floorKey(position));
-            assertThat(TestStorage.openStorage(disk).getRecoveredCopies())
-                    .as("position=%d", position)
-                    .isEmpty();
-        }
-    }
+        for (Path path : files) {
+            for (long offset = 0; offset < test.disk.openForRead(path).getSize(); offset++) {
+                // The power loss may drop the end marker.
+                test.disk.corruptByte(path, offset);
+                NodeStorage storage = TestStorage.openStorage(test.disk.copyAfterPowerLoss(test.random));
+                test.disk.corruptByte(path, offset);
 
-    @Test
-    void recoveryRestoresLostEndMarkerSoLaterCorruptionIsDetected() throws IOException {
-        TestStorage test = new TestStorage(2);
-        test.writeStableBatches(8);
-        Path lastFile = test.findFiles(".wal").getLast();
-        long endOffset = test.storage.getDurablePosition()
-                - HexFormat.fromHexDigitsToLong(lastFile.getFileName().toString(), 0, 16);
-        test.disk.openForWrite(lastFile).truncate(endOffset);
-        test.disk.openForWrite(lastFile).sync();
-        test.restartProcess();
-
-        // Each power loss keeps a different subset of the unsynced writes.
-        for (int attempt = 0; attempt < 20; attempt++) {
-            MemoryDisk disk = test.disk.copyAfterPowerLoss(test.random);
-            disk.corruptByte(lastFile, endOffset - 1);
-            assertThat(TestStorage.openStorage(disk).listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+                // Stamps and padding hold no content. LastFrameTest checks that only they are exempt.
+                if (storage.listCorruptCopies().isEmpty()) {
+                    assertThat(storage.getDurablePosition())
+                            .as("path=%s, offset=%d", path, offset)
+                            .isEqualTo(test.storage.getDurablePosition());
+                    test.model.verifyHistory(storage.getRecoveredCopies().get(TestStorage.SHARD_ID));
+                }
+            }
         }
     }
 
@@ -100,7 +83,7 @@ class CorruptionTest {
                         1,
                         test.random);
         test.writeStableBatches(3);
-        test.disk.corruptByte(test.findFiles(".wal").getFirst(), 60);
+        test.disk.corruptByte(test.findFiles(".wal").getFirst(), 80);
 
         test.restartProcess();
         assertThat(test.storage.listCorruptCopies()).containsExactly(otherShardId);

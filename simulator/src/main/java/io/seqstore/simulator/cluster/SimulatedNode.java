@@ -99,11 +99,6 @@ public final class SimulatedNode {
     /** Ends the process silently. Each unsynced write survives whole, in part or not at all. */
     public void cutPower() {
         endProcess("loses power");
-        if (mediaDamaged) {
-            // A damaged last frame of the WAL whose end marker is lost too looks torn: a documented limit.
-            disk.setFaultHook((_, _) -> {});
-            return;
-        }
         cluster.getCoverage().countState(Coverage.State.POWER_LOSS);
         lostWrites = true;
         disk = disk.copyAfterPowerLoss(scheduler.getRandom());

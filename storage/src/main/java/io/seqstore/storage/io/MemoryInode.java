@@ -17,6 +17,9 @@ final class MemoryInode {
     private int size;
     private int durableSize;
 
+    /** The length of the durable prefix that no unsynced truncation affects. */
+    private int untruncatedSize;
+
     synchronized void write(int offset, ByteBuffer source) {
         int end = offset + source.remaining();
         if (end > cachedBytes.length) {
@@ -41,14 +44,20 @@ final class MemoryInode {
     }
 
     synchronized void truncate(int newSize) {
-        size = Math.min(size, newSize);
+        if (newSize < size) {
+            Arrays.fill(cachedBytes, newSize, size, (byte) 0);
+            size = newSize;
+            untruncatedSize = Math.min(untruncatedSize, newSize);
+        }
     }
 
     synchronized void sync() {
+        Arrays.fill(durableBytes, untruncatedSize, durableSize, (byte) 0);
         for (DirtyRange range : dirtyRanges) {
             System.arraycopy(cachedBytes, range.start, durableBytes, range.start, range.end - range.start);
         }
         durableSize = size;
+        untruncatedSize = size;
         markClean();
     }
 
@@ -76,6 +85,7 @@ final class MemoryInode {
         }
         copy.durableBytes = copy.cachedBytes.clone();
         copy.durableSize = copy.size;
+        copy.untruncatedSize = copy.size;
         return copy;
     }
 }

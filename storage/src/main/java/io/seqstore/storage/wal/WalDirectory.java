@@ -3,7 +3,6 @@ package io.seqstore.storage.wal;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.storage.io.Disk;
-import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,7 +14,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
- * The set of log files. A file is named by the position of its first byte. Obsolete files are recycled, because an
+ * The set of log files. A file is named by the position at which the previous one ends. Obsolete files are recycled, because an
  * fsync of overwritten blocks needs no file system journal commit. Thread-safe; no lock is held during I/O, so that
  * trimming never delays a commit.
  */
@@ -31,19 +30,19 @@ final class WalDirectory {
     private volatile long firstPosition;
     private volatile List<RetainedFile> retainedFiles = List.of();
 
-    WalDirectory(Disk disk, Path directory, int newSalt) throws IOException {
+    WalDirectory(Disk disk, Path directory, WalFormat newFormat) throws IOException {
         this.disk = disk;
         this.directory = directory;
         disk.createDirectories(directory);
         List<Long> files = WalFormat.listFiles(disk, directory);
         Path controlPath = directory.resolve(CONTROL_FILE_NAME);
         if (files.isEmpty() && !disk.exists(controlPath)) {
-            format = new WalFormat(newSalt);
+            format = newFormat;
             writeControlFile(0, List.of());
         } else {
             disk.syncDirectory(directory);
             WireReader reader = FileFormat.WAL_CONTROL.readFile(disk, controlPath);
-            format = new WalFormat(reader.readInt());
+            format = new WalFormat(reader.readInt(), reader.readInt());
             firstPosition = reader.readLong();
             retainedFiles = reader.readList(RetainedFile::readFrom);
         }
@@ -81,14 +80,13 @@ final class WalDirectory {
     }
 
     private long replayFile(WalVisitor visitor, long startPosition, long sealedEndPosition) throws IOException {
-        try (DiskFile file = disk.openForWrite(getPath(startPosition))) {
-            return new WalRecovery(format, visitor, file, getPath(startPosition), startPosition)
-                    .replayFile(sealedEndPosition);
+        try (WalFile file = openFile(startPosition)) {
+            return new WalRecovery(format, visitor, file, getPath(startPosition)).replayFile(sealedEndPosition);
         }
     }
 
     /** Durably adds the file that starts at {@code startPosition}. Everything before that position must be synced. */
-    DiskFile createFile(long startPosition) throws IOException {
+    WalFile createFile(long startPosition) throws IOException {
         Path path = getPath(startPosition);
         if (disk.exists(path)) {
             // It holds at most a torn frame, whose records would be valid at the positions about to be written.
@@ -98,7 +96,7 @@ final class WalDirectory {
         if (spare != null) {
             disk.rename(getPath(spare), path);
         }
-        DiskFile file = disk.openForWrite(path);
+        WalFile file = openFile(startPosition);
         FaultPoints.hit("wal.file_created");
         disk.syncDirectory(directory);
         liveFiles.add(startPosition);
@@ -152,8 +150,13 @@ final class WalDirectory {
                 disk,
                 directory.resolve(CONTROL_FILE_NAME),
                 writer -> writer.writeInt(format.salt())
+                        .writeInt(format.sectorBytes())
                         .writeLong(position)
                         .writeCollection(files, RetainedFile::writeTo));
+    }
+
+    private WalFile openFile(long startPosition) throws IOException {
+        return new WalFile(disk.openForWrite(getPath(startPosition)), format, startPosition);
     }
 
     private Path getPath(long startPosition) {

@@ -12,11 +12,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes frames and records. A frame holds the records of one fsync.
+ * Encodes frames and records. A frame holds the records of one fsync, and starts at a sector boundary.
  *
  * @param salt random per log, so that a document cannot contain a valid frame header
+ * @param sectorBytes the interval of the stamps of a {@link WalFile}
  */
-record WalFormat(int salt) {
+record WalFormat(int salt, int sectorBytes) {
+    /** The smallest unit that a disk persists independently. */
+    static final int MAX_SECTOR_BYTES = 512;
+
     static final int FRAME_HEADER_BYTES = 16;
     static final int RECORD_HEADER_BYTES = 25;
     static final int INVALID_FRAME = -1;
@@ -35,10 +39,19 @@ record WalFormat(int salt) {
                 .toList();
     }
 
+    int getSectorPayloadBytes() {
+        return sectorBytes - 2 * WalFile.STAMP_BYTES;
+    }
+
+    /** Returns the position of the frame that follows {@code position}. */
+    long alignToSector(long position) {
+        return Math.ceilDiv(position, getSectorPayloadBytes()) * getSectorPayloadBytes();
+    }
+
     /** A header with {@code bodyLength} 0 is an end marker, which the next frame overwrites. */
-    byte[] encodeFrameHeader(long position, int bodyLength) {
+    byte[] encodeFrameHeader(long previousEndPosition, int bodyLength) {
         byte[] header = new byte[FRAME_HEADER_BYTES];
-        LittleEndian.putLong(header, 0, position);
+        LittleEndian.putLong(header, 0, previousEndPosition);
         LittleEndian.putInt(header, 8, bodyLength);
         LittleEndian.putInt(header, 12, salt ^ Checksums.computeCrc32c(header, 0, 12));
         return header;
@@ -46,9 +59,13 @@ record WalFormat(int salt) {
 
     /** Returns the body length, or {@link #INVALID_FRAME} unless this is a header written at {@code position}. */
     int decodeFrameHeader(byte[] bytes, int offset, long position) {
-        boolean valid = LittleEndian.getLong(bytes, offset) == position
+        boolean valid = alignToSector(getPreviousEndPosition(bytes, offset)) == position
                 && LittleEndian.getInt(bytes, offset + 12) == (salt ^ Checksums.computeCrc32c(bytes, offset, 12));
         return valid ? LittleEndian.getInt(bytes, offset + 8) : INVALID_FRAME;
+    }
+
+    static long getPreviousEndPosition(byte[] bytes, int headerOffset) {
+        return LittleEndian.getLong(bytes, headerOffset);
     }
 
     /** The checksum includes {@code position}, which invalidates the stale records of a recycled file. */

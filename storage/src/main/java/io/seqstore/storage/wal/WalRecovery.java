@@ -2,7 +2,6 @@ package io.seqstore.storage.wal;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seqstore.storage.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -12,29 +11,26 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the log after a restart. A frame header is written only after the previous frame's fsync returned, so damage
- * that precedes a valid header or a later file is corruption, and any other damage is a torn write.
+ * Reads one log file after a restart. An invalid frame is torn only if one of its sectors has a stale stamp (see
+ * {@link WalFile}) and nothing proves that it was synced. A later frame header or file is such a proof, because it is
+ * written after the fsync returned. Any other damage is corruption.
  */
 final class WalRecovery {
-    private static final int SCAN_CHUNK_BYTES = 1 << 18;
+    private static final int SCAN_SECTOR_COUNT = 128;
 
     /** A record, whose {@code record} is null if its header is invalid. */
     private record ParsedRecord(@Nullable WalRecord record, boolean valid, long endPosition) {}
 
     private final WalFormat format;
     private final WalVisitor visitor;
-    private final DiskFile file;
+    private final WalFile file;
     private final Path path;
-    private final long startPosition;
-    private final long fileEndPosition;
 
-    WalRecovery(WalFormat format, WalVisitor visitor, DiskFile file, Path path, long startPosition) throws IOException {
+    WalRecovery(WalFormat format, WalVisitor visitor, WalFile file, Path path) {
         this.format = format;
         this.visitor = visitor;
         this.file = file;
         this.path = path;
-        this.startPosition = startPosition;
-        fileEndPosition = startPosition + file.getSize();
     }
 
     /**
@@ -43,51 +39,49 @@ final class WalRecovery {
      * @param sealedEndPosition the start of the next file, or -1 for the last file
      */
     long replayFile(long sealedEndPosition) throws IOException {
-        long position = startPosition;
-        while (sealedEndPosition < 0 || position < sealedEndPosition) {
+        boolean sealed = sealedEndPosition >= 0;
+        long position = file.getStartPosition();
+        while (!sealed || position < sealedEndPosition) {
             int bodyLength = readFrameHeader(position);
-            long frameEnd = position + WalFormat.FRAME_HEADER_BYTES + bodyLength;
-            if (bodyLength > 0 && frameEnd <= fileEndPosition) {
-                if (!replayFrame(position, frameEnd, sealedEndPosition >= 0)) {
-                    break;
-                }
-                position = frameEnd;
-                continue;
-            }
-            long nextPosition = findFrameHeader(position + 1).orElse(sealedEndPosition);
-            if (nextPosition < 0) {
+            long nextPosition = bodyLength > 0
+                    ? replayFrame(position, WalFormat.FRAME_HEADER_BYTES + bodyLength, sealed)
+                    : skipCorruptSectors(position, sealedEndPosition);
+            if (nextPosition == position) {
+                terminateFile(position);
                 break;
             }
-            visitor.onCorruption(
-                    null, nextPosition, path + " has no valid frame at offset=" + (position - startPosition));
             position = nextPosition;
-        }
-        if (sealedEndPosition < 0 && position > startPosition) {
-            restoreEndMarker(position);
         }
         return position;
     }
 
-    /** Without a header at {@code endPosition}, the next recovery would discard a corrupt last frame as torn. */
-    private void restoreEndMarker(long endPosition) throws IOException {
-        if (readFrameHeader(endPosition) == WalFormat.INVALID_FRAME) {
-            // replayFrame has synced the last frame, because no header follows it.
-            file.write(endPosition - startPosition, ByteBuffer.wrap(format.encodeFrameHeader(endPosition, 0)));
+    /** Removes any torn frame, whose partial stamps would not be stale in the next use of the file. */
+    private void terminateFile(long endPosition) throws IOException {
+        if (file.getLimitPosition() > format.alignToSector(file.getStartPosition())) {
+            file.truncateAfterEndMarker(endPosition);
+            file.sync();
+            file.writeEndMarker(endPosition);
             file.sync();
         }
     }
 
-    /** Returns false if the frame is torn. */
-    private boolean replayFrame(long position, long frameEnd, boolean sealed) throws IOException {
-        byte[] frame = file.readBytes(position - startPosition, (int) (frameEnd - position));
-        List<ParsedRecord> records = parseRecords(frame, position);
-        if (!sealed && readFrameHeader(frameEnd) == WalFormat.INVALID_FRAME) {
-            if (!records.stream().allMatch(ParsedRecord::valid)
-                    && findFrameHeader(frameEnd).isEmpty()) {
-                return false;
+    /** Returns the end of the frame that follows {@code position}, or {@code position} if that frame is torn. */
+    private long replayFrame(long position, int frameLength, boolean sealed) throws IOException {
+        long framePosition = format.alignToSector(position);
+        long endPosition = framePosition + frameLength;
+        WalFile.Sectors frame = file.readSectors(position, frameLength);
+        List<ParsedRecord> records = parseRecords(frame.payload(), framePosition);
+        if (!sealed && readFrameHeader(endPosition) == WalFormat.INVALID_FRAME) {
+            if (frame.hasStaleStamp()
+                    && !records.stream().allMatch(ParsedRecord::valid)
+                    && findFrameHeader(endPosition).isEmpty()) {
+                return position;
             }
             // The frame may be only in the page cache, and marked clean there if its fsync failed.
-            file.write(position - startPosition, ByteBuffer.wrap(frame));
+            WalFile.FrameWriter writer =
+                    file.startFrame(position, ByteBuffer.allocate(SCAN_SECTOR_COUNT * format.sectorBytes()));
+            writer.writeBytes(frame.payload());
+            writer.finishFrame();
             file.sync();
         }
         for (ParsedRecord parsed : records) {
@@ -97,10 +91,25 @@ final class WalRecovery {
                 visitor.onCorruption(
                         parsed.record == null ? null : parsed.record.shardId(),
                         parsed.endPosition,
-                        path + " has a checksum mismatch in the frame at offset=" + (position - startPosition));
+                        path + " has a checksum mismatch in the frame at position=" + framePosition);
             }
         }
-        return true;
+        return endPosition;
+    }
+
+    /** Handles the absence of a frame after {@code position}. Returns {@code position} if the log ends there. */
+    private long skipCorruptSectors(long position, long sealedEndPosition) throws IOException {
+        long nextPosition = findFrameHeader(format.alignToSector(position) + 1).orElse(sealedEndPosition);
+        if (nextPosition < 0) {
+            nextPosition = position;
+            while (!file.readSectors(nextPosition, 1).hasStaleStamp()) {
+                nextPosition = format.alignToSector(nextPosition) + format.getSectorPayloadBytes();
+            }
+        }
+        if (nextPosition > position) {
+            visitor.onCorruption(null, nextPosition, path + " has no valid frame after position=" + position);
+        }
+        return nextPosition;
     }
 
     private static List<ParsedRecord> parseRecords(byte[] frame, long position) {
@@ -115,19 +124,20 @@ final class WalRecovery {
     }
 
     private int readFrameHeader(long position) throws IOException {
-        return position + WalFormat.FRAME_HEADER_BYTES > fileEndPosition
-                ? WalFormat.INVALID_FRAME
-                : format.decodeFrameHeader(
-                        file.readBytes(position - startPosition, WalFormat.FRAME_HEADER_BYTES), 0, position);
+        byte[] header = file.readSectors(position, WalFormat.FRAME_HEADER_BYTES).payload();
+        return format.decodeFrameHeader(header, 0, format.alignToSector(position));
     }
 
+    /** Finds the first header at or after {@code fromPosition}, and returns the end of the frame that precedes it. */
     private OptionalLong findFrameHeader(long fromPosition) throws IOException {
-        for (long position = fromPosition; position < fileEndPosition; position += SCAN_CHUNK_BYTES) {
-            int length = (int) Math.min(SCAN_CHUNK_BYTES + WalFormat.FRAME_HEADER_BYTES, fileEndPosition - position);
-            byte[] chunk = file.readBytes(position - startPosition, length);
-            for (int offset = 0; offset + WalFormat.FRAME_HEADER_BYTES <= length; offset++) {
+        int chunkBytes = SCAN_SECTOR_COUNT * format.getSectorPayloadBytes();
+        long limitPosition = file.getLimitPosition();
+        for (long position = format.alignToSector(fromPosition); position < limitPosition; position += chunkBytes) {
+            byte[] chunk = file.readSectors(position, (int) Math.min(chunkBytes, limitPosition - position))
+                    .payload();
+            for (int offset = 0; offset < chunk.length; offset += format.getSectorPayloadBytes()) {
                 if (format.decodeFrameHeader(chunk, offset, position + offset) != WalFormat.INVALID_FRAME) {
-                    return OptionalLong.of(position + offset);
+                    return OptionalLong.of(WalFormat.getPreviousEndPosition(chunk, offset));
                 }
             }
         }

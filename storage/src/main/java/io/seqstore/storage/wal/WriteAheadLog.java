@@ -1,9 +1,7 @@
 package io.seqstore.storage.wal;
 
 import io.seqstore.common.FaultPoints;
-import io.seqstore.storage.io.BufferedFileWriter;
 import io.seqstore.storage.io.Disk;
-import io.seqstore.storage.io.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,14 +11,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A log with group commit. It has no thread: any thread appends, and {@link #commitGroup} writes and syncs what has
- * accumulated. A position counts the bytes logged since the log was created; recovery does not advance it. The first
+ * accumulated. A position counts the bytes logged since the log was created, with padding; recovery does not advance it. The first
  * failed write or fsync fails the log permanently.
  */
 public final class WriteAheadLog implements Closeable {
@@ -28,6 +25,9 @@ public final class WriteAheadLog implements Closeable {
     private static final int MAX_FRAME_BYTES = 8 << 20;
 
     private static final int MAX_WRITE_BUFFER_BYTES = 1 << 18;
+
+    /** The tiny files of a simulation get smaller sectors, so that their frames span several. */
+    private static final int MIN_SECTORS_PER_FILE = 16;
 
     private static final class Frame {
         final List<WalRecord> records = new ArrayList<>();
@@ -39,14 +39,13 @@ public final class WriteAheadLog implements Closeable {
 
     // Guarded by this.
     private final Deque<Frame> pendingFrames = new ArrayDeque<>();
-    private final AtomicLong appendedPosition = new AtomicLong();
+    private volatile long appendedPosition;
 
     // Guarded by commitLock.
     private final ReentrantLock commitLock = new ReentrantLock(true);
     private final ByteBuffer writeBuffer;
     private final byte[] recordHeader = new byte[WalFormat.RECORD_HEADER_BYTES];
-    private @Nullable DiskFile file;
-    private long fileStartPosition;
+    private @Nullable WalFile file;
 
     private final Object trimLock = new Object();
     private final LongAdder syncNanos = new LongAdder();
@@ -62,7 +61,9 @@ public final class WriteAheadLog implements Closeable {
      * @param newSalt an unpredictable value, used only if the log is new
      */
     public WriteAheadLog(Disk disk, Path path, long fileBytes, int newSalt) throws IOException {
-        directory = new WalDirectory(disk, path, newSalt);
+        int sectorBytes =
+                (int) Math.min(WalFormat.MAX_SECTOR_BYTES, Long.highestOneBit(fileBytes / MIN_SECTORS_PER_FILE));
+        directory = new WalDirectory(disk, path, new WalFormat(newSalt, sectorBytes));
         this.fileBytes = fileBytes;
         writeBuffer = fileBytes < MAX_WRITE_BUFFER_BYTES
                 ? ByteBuffer.allocate((int) fileBytes)
@@ -86,7 +87,7 @@ public final class WriteAheadLog implements Closeable {
             directory.createFile(endPosition).close();
             directory.trimFiles(endPosition, List.of());
         }
-        appendedPosition.set(endPosition);
+        appendedPosition = endPosition;
         durablePosition = endPosition;
     }
 
@@ -101,20 +102,24 @@ public final class WriteAheadLog implements Closeable {
         if (failure != null) {
             return Long.MAX_VALUE;
         }
+        long position = appendedPosition;
         Frame frame = pendingFrames.peekLast();
         if (frame == null || frame.bodyLength > MAX_FRAME_BYTES - recordBytes) {
             frame = new Frame();
             pendingFrames.addLast(frame);
-            appendedPosition.addAndGet(WalFormat.FRAME_HEADER_BYTES);
-            appendListener.run();
+            position = directory.getFormat().alignToSector(position) + WalFormat.FRAME_HEADER_BYTES;
         }
         frame.records.add(record);
         frame.bodyLength += recordBytes;
-        return appendedPosition.addAndGet(recordBytes);
+        appendedPosition = position + recordBytes;
+        if (frame.records.size() == 1) {
+            appendListener.run();
+        }
+        return appendedPosition;
     }
 
     public long getAppendedPosition() {
-        return appendedPosition.get();
+        return appendedPosition;
     }
 
     public long getDurablePosition() {
@@ -168,7 +173,7 @@ public final class WriteAheadLog implements Closeable {
         commitLock.lock();
         try {
             checkNotFailed();
-            if (file == null || durablePosition > fileStartPosition) {
+            if (file == null || durablePosition > file.getStartPosition()) {
                 rollFile();
             }
         } catch (IOException e) {
@@ -198,35 +203,34 @@ public final class WriteAheadLog implements Closeable {
     }
 
     private void writeFrame(Frame frame) throws IOException {
-        DiskFile target = file == null || durablePosition - fileStartPosition >= fileBytes ? rollFile() : file;
+        WalFile target = file == null || durablePosition - file.getStartPosition() >= fileBytes ? rollFile() : file;
         WalFormat format = directory.getFormat();
-        BufferedFileWriter writer = new BufferedFileWriter(target, durablePosition - fileStartPosition, writeBuffer);
+        WalFile.FrameWriter writer = target.startFrame(durablePosition, writeBuffer);
         writer.writeBytes(format.encodeFrameHeader(durablePosition, frame.bodyLength));
+        long position = format.alignToSector(durablePosition) + WalFormat.FRAME_HEADER_BYTES;
         for (WalRecord record : frame.records) {
-            WalFormat.encodeRecordHeader(record, fileStartPosition + writer.getOffset(), recordHeader);
+            WalFormat.encodeRecordHeader(record, position, recordHeader);
             writer.writeBytes(recordHeader);
             writer.writeBytes(record.buffer(), record.offset(), record.length());
+            position += WalFormat.RECORD_HEADER_BYTES + record.length();
         }
-        writer.flush();
+        writer.finishFrame();
         FaultPoints.hit("wal.before_fsync");
         long startNanos = System.nanoTime();
         target.sync();
         syncNanos.add(System.nanoTime() - startNanos);
         syncCount.increment();
         FaultPoints.hit("wal.after_fsync");
-        // The end marker proves to recovery that this frame was synced, even if no frame follows.
-        long endPosition = fileStartPosition + writer.getOffset();
-        writer.writeBytes(format.encodeFrameHeader(endPosition, 0));
-        writer.flush();
-        durablePosition = endPosition;
+        // With the marker, recovery also detects damage that resembles an unwritten sector.
+        target.writeEndMarker(position);
+        durablePosition = position;
     }
 
-    private DiskFile rollFile() throws IOException {
+    private WalFile rollFile() throws IOException {
         if (file != null) {
             file.close();
         }
         file = directory.createFile(durablePosition);
-        fileStartPosition = durablePosition;
         return file;
     }
 

@@ -271,7 +271,8 @@ SCENARIOS: dict[str, Scenario] = {
     "mget": define_load("--workload=get --ids-per-get=100 --keys=300000", "documents_per_second"),
     "get-uniform": define_load("--workload=get --uniform-keys --writers=64 --keys=2000000", "documents_per_second"),
     "get": define_load("--workload=get --writers=64 --keys=300000", "documents_per_second"),
-    "fixed-rate": define_load("--rate=14000 --searches-per-second=24", "latency_ms.p99", *SEARCH_METRICS),
+    "fixed-rate": define_load("--rate=14000 --searches-per-second=24", "latency_ms.p99"),
+    "search": define_load("--preload=5000000 --rate=10000 --searches-per-second=60", *SEARCH_METRICS),
     "70-percent": Scenario(partial(measure_relative_load, 0.7, 128), ("latency_ms.p99",)),
     "overload": Scenario(
         partial(measure_relative_load, 5, 2000), ("documents_per_second", "peak_rate", "failed_documents")

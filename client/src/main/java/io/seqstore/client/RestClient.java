@@ -107,11 +107,16 @@ public final class RestClient implements AutoCloseable {
 
     /** Sends {@code body.toString()} and returns the parsed response, or throws if the status is not 2xx. */
     public JsonNode requestJson(String method, String path, Object body) throws IOException {
+        return requestSuccess(method, path, body).parseJson();
+    }
+
+    /** Throws unless the status is 2xx. */
+    public ClientResponse requestSuccess(String method, String path, Object body) throws IOException {
         ClientResponse response = sendRequest(method, path, body);
         if (!response.isSuccessful()) {
             throw new IOException(method + " " + path + " failed with " + response.describeError());
         }
-        return response.parseJson();
+        return response;
     }
 
     public ClientResponse sendRequest(String method, String path, Object body) throws IOException {

@@ -2,6 +2,7 @@ package io.seqstore.client.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.client.ClientResponse;
 import io.seqstore.client.RestClient;
 import io.seqstore.client.generator.LogGenerator;
 import java.io.IOException;
@@ -37,13 +38,17 @@ final class BenchCluster {
         return "/" + options.indexPrefix + "-*";
     }
 
-    /** Sends the request to the first node that accepts a connection. */
     JsonNode requestJson(String method, String path, Object body) throws IOException {
+        return requestSuccess(method, path, body).parseJson();
+    }
+
+    /** Sends the request to the first node that accepts a connection. Throws unless its status is 2xx. */
+    ClientResponse requestSuccess(String method, String path, Object body) throws IOException {
         int firstIndex = nextClientIndex.get();
         for (int attempt = 1; ; attempt++) {
             try {
                 return clients.get(Math.floorMod(firstIndex + attempt, clients.size()))
-                        .requestJson(method, path, body);
+                        .requestSuccess(method, path, body);
             } catch (ConnectException e) {
                 if (attempt == clients.size()) {
                     throw e;

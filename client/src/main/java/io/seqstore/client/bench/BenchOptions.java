@@ -3,6 +3,7 @@ package io.seqstore.client.bench;
 import io.seqstore.client.generator.DocumentShape;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ public final class BenchOptions {
             description = "Documents per second, with latency counted from the intended send time. 0 runs closed-loop.")
     public double documentsPerSecond;
 
+    @Option(names = "--preload", description = "Documents to send closed-loop and without searches before the warm-up.")
+    public long preloadCount;
+
     @Option(names = "--warmup", description = "Seconds before the measurement.")
     public double warmupSeconds = 10;
 
@@ -99,8 +103,15 @@ public final class BenchOptions {
     @Option(names = "--filter-response", description = "Request only the status and error of each ingest item.")
     public boolean filterResponse;
 
-    @Option(names = "--searches-per-second", description = "Searches during the run, cycling through six kinds.")
+    @Option(names = "--searches-per-second", description = "Searches during the run, cycling through the kinds.")
     public double searchesPerSecond = 1;
+
+    @Option(
+            names = "--search-kinds",
+            split = ",",
+            paramLabel = "KIND",
+            description = "Any of: ${COMPLETION-CANDIDATES}.")
+    public List<SearchKind> searchKinds = SearchKind.DEFAULTS;
 
     @Option(
             names = "--allow-stale-searches",

@@ -34,6 +34,10 @@ public final class BenchRunner {
             case GET -> new GetWorkload(context);
         };
         SplittableRandom random = new SplittableRandom(options.seed);
+        if (options.preloadCount > 0) {
+            new LoadPhase(context, workload).preloadDocuments(random);
+            cluster.waitUntilIdle();
+        }
         new LoadPhase(context, workload).runLoad(options.warmupSeconds, random, new PrintWriter(Writer.nullWriter()));
 
         BenchCluster.Usage before = cluster.waitUntilIdle();

@@ -2,10 +2,12 @@ package io.seqstore.client.bench;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -52,22 +54,54 @@ final class LoadPhase {
         return searches;
     }
 
+    /** Sends the requests for {@code --preload} documents as fast as the cluster accepts them. */
+    void preloadDocuments(SplittableRandom random) throws IOException, InterruptedException {
+        long requestCount = context.options().preloadCount / workload.getDocumentsPerRequest();
+        runTasks(
+                createWriters(random, writerRandom -> {
+                    RequestSender sender = new RequestSender(context);
+                    while (nextRequestNumber.getAndIncrement() < requestCount) {
+                        workload.executeRequest(sender, writerRandom);
+                    }
+                }),
+                new PrintWriter(Writer.nullWriter()));
+    }
+
     /** Runs the load and writes one CSV row to {@code timeline} each second. */
     void runLoad(double seconds, SplittableRandom random, PrintWriter timeline)
             throws IOException, InterruptedException {
         timeline.println("epoch_millis,documents,p50_ms,p99_ms,max_ms");
         long startNanos = System.nanoTime();
         long endNanos = startNanos + (long) (seconds * 1e9);
+        List<Callable<?>> actions =
+                createWriters(random, writerRandom -> runWriter(writerRandom, startNanos, endNanos));
+        actions.add(Executors.callable(() -> searches.runSearches(startNanos, endNanos)));
+        runTasks(actions, timeline);
+        elapsedSeconds = Math.max(seconds, (System.nanoTime() - startNanos) / 1e9);
+        recordSample(timeline);
+    }
+
+    private interface WriterLoop {
+        void run(RandomGenerator random) throws IOException;
+    }
+
+    private List<Callable<?>> createWriters(SplittableRandom random, WriterLoop loop) {
+        List<Callable<?>> writers = new ArrayList<>();
+        for (int index = 0; index < context.options().writerCount; index++) {
+            SplittableRandom writerRandom = random.split();
+            writers.add(() -> {
+                loop.run(writerRandom);
+                return true;
+            });
+        }
+        return writers;
+    }
+
+    private void runTasks(List<Callable<?>> actions, PrintWriter timeline) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<?>> tasks = new ArrayList<>();
-            for (int index = 0; index < context.options().writerCount; index++) {
-                SplittableRandom writerRandom = random.split();
-                tasks.add(executor.submit(() -> {
-                    runWriter(writerRandom, startNanos, endNanos);
-                    return true;
-                }));
-            }
-            tasks.add(executor.submit(() -> searches.runSearches(startNanos, endNanos)));
+            actions.forEach(action -> tasks.add(executor.submit(action)));
             long nextSampleNanos = startNanos + 1_000_000_000;
             while (!tasks.isEmpty()) {
                 try {
@@ -81,8 +115,6 @@ final class LoadPhase {
         } catch (ExecutionException e) {
             throw new IOException("a writer failed: " + e.getCause(), e);
         }
-        elapsedSeconds = Math.max(seconds, (System.nanoTime() - startNanos) / 1e9);
-        recordSample(timeline);
     }
 
     private void runWriter(RandomGenerator random, long startNanos, long endNanos) throws IOException {

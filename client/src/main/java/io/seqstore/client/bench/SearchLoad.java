@@ -3,19 +3,23 @@ package io.seqstore.client.bench;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.client.ClientResponse;
 import io.seqstore.client.generator.LogGenerator;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -24,14 +28,8 @@ import org.HdrHistogram.Histogram;
 final class SearchLoad {
     private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    enum SearchKind {
-        RARE_TERM,
-        COMMON_TERM,
-        PHRASE,
-        NEWEST_500,
-        HISTOGRAM,
-        TERMS
-    }
+    private static final List<String> WORDS =
+            List.of("request", "connection", "closed", "block", "failed", "session", "error", "timeout");
 
     private record Acknowledgment(long observedNanos, long documentNumber) {}
 
@@ -72,7 +70,9 @@ final class SearchLoad {
                 while (nowNanos - acknowledgments.getFirst().observedNanos > REFRESH_INTERVAL_NANOS) {
                     visibleDocumentNumber = acknowledgments.removeFirst().documentNumber;
                 }
-                SearchKind kind = SearchKind.values()[index % SearchKind.values().length];
+                SearchKind kind = context.options()
+                        .searchKinds
+                        .get(index % context.options().searchKinds.size());
                 long documentNumber = visibleDocumentNumber;
                 executor.execute(() -> executeSearch(kind, documentNumber, intendedNanos));
             }
@@ -83,37 +83,39 @@ final class SearchLoad {
     }
 
     private void executeSearch(SearchKind kind, long visibleDocumentNumber, long intendedNanos) {
+        RandomGenerator random = ThreadLocalRandom.current();
+        String text = WORDS.get(random.nextInt(WORDS.size()));
+        if (kind == SearchKind.PHRASE) {
+            text = random.nextBoolean() ? LogGenerator.COMMON_PHRASE : WORDS.getFirst() + " " + text;
+        }
         try {
-            JsonNode response = context.cluster()
-                    .requestJson(
+            ClientResponse response = context.cluster()
+                    .requestSuccess(
                             "POST",
                             context.cluster().getIndicesPath() + "/_search?allow_partial_search_results=false",
-                            createBody(kind, visibleDocumentNumber));
+                            createBody(kind, visibleDocumentNumber, text, random));
             requireNonNull(latencies.get(kind)).recordValue((System.nanoTime() - intendedNanos) / 1000);
-            checkResponse(kind, visibleDocumentNumber, response);
+            checkResponse(kind, visibleDocumentNumber, text, response.parseJson());
         } catch (IOException e) {
             context.ledger().recordFailure(context.ledger().failedSearchCount, 1, e.toString());
         }
     }
 
-    private String createBody(SearchKind kind, long visibleDocumentNumber) {
-        String body = switch (kind) {
-            case RARE_TERM ->
-                "{'query':{'term':{'trace.id" + keywordSuffix + "':'"
-                        + context.generator().getTraceId(visibleDocumentNumber) + "'}}}";
-            case COMMON_TERM -> "{'query':{'match':{'message':'failed'}}}";
-            case PHRASE -> "{'query':{'match_phrase':{'message':'" + LogGenerator.COMMON_PHRASE + "'}}}";
-            case NEWEST_500 -> "{'size':500,'sort':[{'@timestamp':{'order':'desc','unmapped_type':'date'}}]}";
-            case HISTOGRAM ->
-                "{'size':0,'track_total_hits':true,'aggs':{'result':{'date_histogram':{'field':'@timestamp','fixed_interval':'10m'}}}}";
-            case TERMS ->
-                "{'size':0,'track_total_hits':true,'query':{'match':{'log.level':'ERROR'}},'aggs':{'result':{'terms':{'missing':'none','field':'service.name"
-                        + keywordSuffix + "'}}}}";
-        };
-        return body.replace('\'', '"');
+    /** The time range covers between half of the documents and all of them. */
+    private String createBody(SearchKind kind, long visibleDocumentNumber, String text, RandomGenerator random) {
+        long firstDocumentNumber = random.nextLong(context.nextDocumentNumber().get() / 2 + 1);
+        return kind.template
+                .replace("$keyword", keywordSuffix)
+                .replace("$trace", context.generator().getTraceId(visibleDocumentNumber))
+                .replace("$text", text)
+                .replace("$hex", HexFormat.of().toHexDigits((byte) random.nextInt()))
+                .replace("$number", Integer.toString(random.nextInt(10, 100)))
+                .replace("$start", Long.toString(LogGenerator.getEarliestEpochMillis(firstDocumentNumber)))
+                .replace('\'', '"');
     }
 
-    private void checkResponse(SearchKind kind, long visibleDocumentNumber, JsonNode response) throws IOException {
+    private void checkResponse(SearchKind kind, long visibleDocumentNumber, String text, JsonNode response)
+            throws IOException {
         if (context.options().mapping == BenchOptions.MappingType.DISABLED) {
             return;
         }
@@ -132,24 +134,27 @@ final class SearchLoad {
                     context.checkDocument(hit, visibleDocumentNumber);
                 }
             }
-            case COMMON_TERM -> checkMessages(hits, "failed");
-            case PHRASE -> checkMessages(hits, LogGenerator.COMMON_PHRASE);
-            case NEWEST_500 -> {
-                List<String> timestamps = hits.findValuesAsText("@timestamp");
-                if (!timestamps.equals(
-                        timestamps.stream().sorted(Comparator.reverseOrder()).toList())) {
-                    ledger.recordWrongAnswer("hits are not in descending time order: " + timestamps);
+            case COMMON_TERM, PHRASE -> checkMessages(hits, text);
+            default -> {
+                List<Long> sortValues = hits.valueStream()
+                        .map(hit -> hit.at("/sort/0").asLong())
+                        .toList();
+                if (!sortValues.equals(
+                        sortValues.stream().sorted(Comparator.reverseOrder()).toList())) {
+                    ledger.recordWrongAnswer(kind + " hits are not in descending order: " + sortValues);
                 }
             }
-            case HISTOGRAM, TERMS -> {
-                JsonNode aggregation = response.at("/aggregations/result");
-                long bucketTotal = aggregation.path("sum_other_doc_count").asLong()
-                        + aggregation.findValues("doc_count").stream()
-                                .mapToLong(JsonNode::asLong)
-                                .sum();
-                long hitTotal = response.at("/hits/total/value").asLong(-1);
-                ledger.checkRange("sum of the " + kind + " buckets", bucketTotal, hitTotal, hitTotal);
-            }
+        }
+        JsonNode aggregation = response.at("/aggregations/result");
+        if (kind.template.contains("'result'")) {
+            long bucketTotal = aggregation.path("sum_other_doc_count").asLong()
+                    + aggregation
+                            .path("buckets")
+                            .valueStream()
+                            .mapToLong(bucket -> bucket.path("doc_count").asLong())
+                            .sum();
+            long hitTotal = response.at("/hits/total/value").asLong(-1);
+            ledger.checkRange("sum of the " + kind + " buckets", bucketTotal, hitTotal, hitTotal);
         }
     }
 

@@ -2,6 +2,7 @@ package io.seqstore.client.generator;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.client.RestClient;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,6 +17,8 @@ public final class LogGenerator {
     public static final List<String> LEVELS = List.of("INFO", "DEBUG", "WARN", "ERROR");
     public static final String COMMON_PHRASE = MessageGenerator.COMMON_PHRASE;
 
+    private static final long FIRST_EPOCH_MILLIS =
+            Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     private static final int WIDE_FIELD_COUNT = 100;
     private static final int LARGE_LINE_COUNT = 72;
     private static final String[] REGIONS = {"us-east-1", "us-west-2", "eu-west-1", "ap-southeast-2"};
@@ -44,6 +47,11 @@ public final class LogGenerator {
     public int getLevelIndex(long documentNumber) {
         int percentile = createRandom(~documentNumber).nextInt(100);
         return percentile < 80 ? 0 : percentile < 90 ? 1 : percentile < 97 ? 2 : 3;
+    }
+
+    /** Timestamps advance by 1 ms per document, and are up to 2 s later than this. */
+    public static long getEarliestEpochMillis(long documentNumber) {
+        return FIRST_EPOCH_MILLIS + documentNumber;
     }
 
     /** Returns the document's {@code trace.id}, which no other document has. */

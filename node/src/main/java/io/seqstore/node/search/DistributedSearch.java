@@ -51,6 +51,7 @@ public final class DistributedSearch implements AutoCloseable {
     private final List<ShardFailure> failures = new ArrayList<>();
     private @Nullable Duration scrollKeepAlive;
     private @Nullable Hit lastHit;
+    private @Nullable Hit previousLastHit;
     private long scrollTotalHits = -1;
 
     DistributedSearch(Peers peers, SearchRequest request) {
@@ -110,10 +111,16 @@ public final class DistributedSearch implements AutoCloseable {
         if (scrollKeepAlive != null) {
             scrollTotalHits = scrollTotalHits < 0 ? result.getTotalHits() : scrollTotalHits;
             result.queryResult.setTotalHits(scrollTotalHits);
+            previousLastHit = lastHit;
             lastHit = hits.isEmpty() ? lastHit : hits.getLast();
             request.body().remove(List.of("aggs", "aggregations"));
         }
         return result;
+    }
+
+    /** Makes the next page of a scroll repeat the last one, which did not reach the client. */
+    void rewindPage() {
+        lastHit = previousLastHit;
     }
 
     private void validateSource(SearchSource source) {

@@ -61,7 +61,7 @@ final class QueryHandler {
     private CompletableFuture<WireWriter> fetchHits(
             SearchContext context, int start, int end, SearchTask task, WireWriter response) {
         SearchContext.PendingFetch fetch = requireNonNull(context.pendingFetch);
-        context.pendingFetch = fetch.isScroll() ? fetch : null;
+        context.pendingFetch = null;
         List<Hit> hits = fetch.hits().subList(start, end);
         Map<Hit, byte[]> renderedHits = Collections.synchronizedMap(new IdentityHashMap<>(hits.size()));
         Collection<List<Hit>> hitsByShard =
@@ -124,7 +124,8 @@ final class QueryHandler {
             QueryResult result = phase.getResult();
             result.writeTo(response);
             int hitCount = result.getHits().size();
-            context.pendingFetch = new SearchContext.PendingFetch(source, result.getHits(), request.isScroll());
+            context.pendingFetch = new SearchContext.PendingFetch(source, result.getHits());
+            context.isScroll = request.isScroll();
             context.setKeepAlive(request.keepAlive());
             // The body's timeout limits only the query phase.
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);

@@ -118,9 +118,12 @@ public final class Scrolls {
                 .writeString(scrollId)
                 .writeSignedVarLong(keepAlive == null ? -1 : keepAlive.toMillis())
                 .writeBoolean(totalAsNumber);
-        return SearchMessage.CONTINUE_SCROLL
-                .sendRequest(peers, nodeName, payload, taskFactory.get().getRemainingTime())
-                .thenApply(WireReader::readByteArray);
+        try (SearchTask task = taskFactory.get()) {
+            task.reserveBytes(0); // Once the page has been read, it can no longer be refused.
+            return SearchMessage.CONTINUE_SCROLL
+                    .sendRequest(peers, nodeName, payload, task.getRemainingTime())
+                    .thenApply(WireReader::readByteArray);
+        }
     }
 
     /** Closes one scroll, or those of all nodes for {@code _all}, and returns how many were open. Blocks. */
@@ -149,16 +152,15 @@ public final class Scrolls {
     private void handleContinuation(InboundMessage message) {
         WireReader reader = message.getPayload();
         try (SearchTask task = taskFactory.get()) {
-            SearchResult result = executeNextPage(reader.readString(), reader.readSignedVarLong(), task);
             message.respond(new WireWriter()
-                    .writeByteArray(RawJson.renderObject(
-                            task, generator -> result.renderFields(generator, false, reader.readBoolean()))));
+                    .writeByteArray(renderNextPage(
+                            reader.readString(), reader.readSignedVarLong(), reader.readBoolean(), task)));
         } catch (IOException | InterruptedException | RuntimeException e) {
             message.respondWithFailure(e);
         }
     }
 
-    private SearchResult executeNextPage(String scrollId, long keepAliveMillis, SearchTask task)
+    private byte[] renderNextPage(String scrollId, long keepAliveMillis, boolean totalAsNumber, SearchTask task)
             throws IOException, InterruptedException {
         Scroll scroll = scrolls.get(scrollId);
         if (scroll == null) {
@@ -175,7 +177,12 @@ public final class Scrolls {
             }
             SearchResult result = scroll.search.executePage(task);
             result.scrollId = scrollId;
-            return result;
+            try {
+                return RawJson.renderObject(task, generator -> result.renderFields(generator, false, totalAsNumber));
+            } catch (StoreException e) {
+                scroll.search.rewindPage();
+                throw e;
+            }
         } finally {
             scroll.lastUseNanos = System.nanoTime();
             scroll.inUse.set(false);

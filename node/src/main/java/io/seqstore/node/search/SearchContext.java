@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchContext {
     /** The hits of the last query phase, from which the fetch phase selects. */
-    record PendingFetch(SearchSource source, List<Hit> hits, boolean isScroll) {}
+    record PendingFetch(SearchSource source, List<Hit> hits) {}
 
     final Map<Integer, ShardView> viewsByShardIndex = new ConcurrentHashMap<>();
     volatile @Nullable PendingFetch pendingFetch;
+    volatile boolean isScroll;
     private volatile long expiryNanos;
     private SearchTask task;
     private int referenceCount = 2;

@@ -28,7 +28,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
     interface ShardOperation {
         void processShard(int shardIndex, ShardView shard) throws IOException;
 
-        /** Appends the result. The context is removed afterwards unless it has a pending fetch. */
+        /** Appends the result. The context is removed afterwards unless it is a scroll or has a pending fetch. */
         CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context);
     }
 
@@ -66,7 +66,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
             if (failure != null) {
                 logIfUnexpected(StoreException.from(failure));
             }
-            if (context.pendingFetch == null) {
+            if (context.pendingFetch == null && !context.isScroll) {
                 contexts.removeContext(contextId);
             }
             context.releaseReference();

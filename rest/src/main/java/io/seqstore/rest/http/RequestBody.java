@@ -29,6 +29,7 @@ public final class RequestBody {
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private long declaredLengthBytes;
     private long reservedBytes;
+    private Runnable releaseListener = () -> {};
     private boolean isReleased;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
@@ -125,7 +126,14 @@ public final class RequestBody {
         }
     }
 
-    synchronized void release() {
+    public
+    /** Sets an idempotent action that runs once the response has been written, or has failed. */
+    synchronized void setReleaseListener(Runnable listener) {
+        releaseListener = listener;
+    }
+
+    void release() {
+        releaseListener.run();
         isReleased = true;
         buffer.release();
         buffer = Unpooled.EMPTY_BUFFER;

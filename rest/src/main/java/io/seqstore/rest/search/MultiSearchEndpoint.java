@@ -60,7 +60,7 @@ record MultiSearchEndpoint(SearchService service, Catalog catalog) {
                             index -> executeSearch(
                                     targets.get(index), lines.get(2 * index + 1), tasks.get(index), responseTask)))
                     .toList();
-            return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, RawJson.renderObject(responseTask, generator -> {
+            return SearchEndpoints.createResponse(service, request, RawJson.renderObject(responseTask, generator -> {
                 generator.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
                 generator.writeArrayFieldStart("responses");
                 for (byte[] response : responses) {

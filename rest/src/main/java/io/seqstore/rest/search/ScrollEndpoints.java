@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.search.Scrolls;
+import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -15,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code _search/scroll}. Every use of a scroll requires the privilege to read its indices. */
-record ScrollEndpoints(Scrolls scrolls) {
+record ScrollEndpoints(SearchService service, Scrolls scrolls) {
     void register(Router router) {
         router.addRoute(Privilege.READ, "GET,POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
                 .acceptParameters("scroll", "scroll_id", "rest_total_hits_as_int")
@@ -37,9 +38,9 @@ record ScrollEndpoints(Scrolls scrolls) {
                 : body.getParsed("scroll", Duration.ZERO, Quantities::parseDuration);
         body.rejectUnreadKeys();
         checkAuthorization(request, scrollId);
-        return RestResponse.ofBytes(
-                200,
-                RestResponse.JSON_TYPE,
+        return SearchEndpoints.createResponse(
+                service,
+                request,
                 scrolls.continueScroll(
                                 scrollId, keepAlive, request.getBooleanParameter("rest_total_hits_as_int", false))
                         .join());

@@ -48,7 +48,7 @@ public final class SearchEndpoints {
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .handleBlocking(endpoints::refreshIndices);
         new MultiSearchEndpoint(service, catalog).register(router);
-        new ScrollEndpoints(service.getScrolls()).register(router);
+        new ScrollEndpoints(service, service.getScrolls()).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);
         new DeleteByQueryEndpoint(service, catalog, writeService).register(router);
     }
@@ -62,11 +62,19 @@ public final class SearchEndpoints {
                     () -> new SearchTargets(catalog, request)
                             .createRequest(body, ScrollEndpoints.getKeepAlive(request)),
                     task);
-            return RestResponse.ofBytes(
-                    200,
-                    RestResponse.JSON_TYPE,
+            return createResponse(
+                    service,
+                    request,
                     RawJson.renderObject(task, generator -> renderResult(result, request, generator)));
         }
+    }
+
+    /** Keeps {@code body} charged to the budget of searches until the client has read it. */
+    static RestResponse createResponse(SearchService service, RestRequest request, byte[] body) {
+        SearchTask reservation = service.createTask();
+        reservation.recordBytes(body.length);
+        request.getBody().setReleaseListener(reservation::close);
+        return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, body);
     }
 
     static void renderResult(SearchResult result, RestRequest request, JsonGenerator generator) throws IOException {
@@ -86,7 +94,7 @@ public final class SearchEndpoints {
             request.addDisconnectListener(task::cancel);
             SearchResult result =
                     service.executeSearch(() -> new SearchTargets(catalog, request).createRequest(body, null), task);
-            return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, RawJson.renderObject(task, generator -> {
+            return createResponse(service, request, RawJson.renderObject(task, generator -> {
                 generator.writeNumberField("count", result.getTotalHits());
                 result.renderShards(generator);
             }));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.search.query.JsonFields;
@@ -47,6 +48,11 @@ final class SearchParameters {
 
     static void mergeQuery(RestRequest request, ObjectNode body) {
         if (request.getParameter("q") == null) {
+            for (String name : QUERY) {
+                if (request.getParameter(name) != null) {
+                    throw StoreException.ofIllegalArgument("parameter [" + name + "] requires [q]");
+                }
+            }
             return;
         }
         ObjectNode query = body.putObject("query").putObject("query_string");

@@ -37,8 +37,12 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
         if (searchType != null && !searchType.equals("query_then_fetch")) {
             throw StoreException.ofIllegalArgument("[search_type] does not support [" + searchType + "]");
         }
-        if (request.getBooleanParameter("rest_total_hits_as_int", false) && !body.has("track_total_hits")) {
-            body.put("track_total_hits", true);
+        if (request.getBooleanParameter("rest_total_hits_as_int", false)) {
+            body.putIfAbsent("track_total_hits", body.booleanNode(true));
+            if (body.path("track_total_hits").asText().matches("\\d{1,9}")) {
+                throw StoreException.ofIllegalArgument(
+                        "[rest_total_hits_as_int] cannot show the lower bound that a number in [track_total_hits] gives");
+            }
         }
         String routing = parameters.apply("routing");
         String allowPartial = parameters.apply("allow_partial_search_results");

@@ -3,6 +3,7 @@ package io.seqstore.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.TermPatterns;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
@@ -19,6 +20,10 @@ record FieldOptions(
     static FieldOptions parse(String aggregationType, JsonFields fields) {
         if (fields.getNode("script") != null) {
             throw JsonFields.createError("[" + aggregationType + "] does not support [script]");
+        }
+        if (fields.getString("missing", "").length() > TermPatterns.MAX_PATTERN_LENGTH) {
+            throw JsonFields.createError(
+                    "[missing] exceeds the limit of [" + TermPatterns.MAX_PATTERN_LENGTH + "] characters");
         }
         return new FieldOptions(
                 aggregationType,
@@ -45,6 +50,7 @@ record FieldOptions(
     }
 
     private ValueSource applyMissing(ValueSource values) {
+        values.checkFormat(pattern);
         ValueSource source = missing != null && missing.asDouble() % 1 != 0 ? values.widenIntegers() : values;
         ValueFormat format = source.getType().isFloatingPoint() ? ValueFormat.RAW : createFormat(source.getFormat());
         return missing == null ? source : source.withMissing(format.parseValue(missing, source.getNowMillis()));

@@ -130,6 +130,10 @@ final class HistogramAggregation implements Aggregation {
                 throw StoreException.ofIllegalArgument("[extended_bounds.min] of [" + extendedBounds.minimum
                         + "] exceeds [extended_bounds.max] of [" + extendedBounds.maximum + "]");
             }
+            if (minimum < format.parseBound(hardBounds.minimum, nowMillis, Double.NaN)
+                    || maximum > format.parseBound(hardBounds.maximum, nowMillis, Double.NaN)) {
+                throw StoreException.ofIllegalArgument("[extended_bounds] must lie within [hard_bounds]");
+            }
             firstKey = Double.isNaN(minimum) ? firstKey : Math.min(firstKey, scale.getExtendedKey(minimum));
             lastKey = Double.isNaN(maximum) ? lastKey : Math.max(lastKey, scale.getExtendedKey(maximum));
             Map<TypedValue, Bucket> allBuckets = new TreeMap<>(buckets);

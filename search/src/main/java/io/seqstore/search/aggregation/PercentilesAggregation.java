@@ -42,6 +42,9 @@ final class PercentilesAggregation implements Aggregation {
                         .sorted()
                         .distinct()
                         .toArray();
+        if (percents.length == 0) {
+            throw StoreException.ofIllegalArgument("[percents] must not be empty");
+        }
         JsonFields digest = new JsonFields(
                 "tdigest", Objects.requireNonNullElse(fields.getNode("tdigest"), Json.MAPPER.createObjectNode()));
         compression = Math.clamp(digest.getInt("compression", 0, 0), DEFAULT_COMPRESSION, MAX_COMPRESSION);

@@ -24,12 +24,12 @@ import org.apache.lucene.util.BytesRef;
 final class TermsAggregator extends BucketAggregator {
     private final TermsAggregation aggregation;
     private final ValueSource source;
-    private final ValueFormat format;
+
     private final Column column;
     private final KeyDictionary dictionary;
     private final BitSet excludedKeys = new BitSet();
-    private final Predicate<String> include;
-    private final Predicate<String> exclude;
+    private final Predicate<TypedValue> include;
+    private final Predicate<TypedValue> exclude;
     private int checkedKeyCount;
     /** The key plus one of each ordinal of the current segment; 0 if not translated yet. */
     private int[] keysByOrdinal = new int[0];
@@ -40,9 +40,13 @@ final class TermsAggregator extends BucketAggregator {
         super(aggregation.children, context, topLevel);
         this.aggregation = aggregation;
         this.source = aggregation.options.resolveValues(context);
-        this.format = aggregation.options.createFormat(source.getFormat());
-        this.include = aggregation.include == null ? _ -> true : aggregation.include.createPredicate(format);
-        this.exclude = aggregation.exclude == null ? _ -> false : aggregation.exclude.createPredicate(format);
+        ValueFormat format = aggregation.options.createFormat(source.getFormat());
+        this.include = aggregation.include == null
+                ? _ -> true
+                : aggregation.include.createPredicate(format, context.getShard());
+        this.exclude = aggregation.exclude == null
+                ? _ -> false
+                : aggregation.exclude.createPredicate(format, context.getShard());
         this.column = new Column(source);
         this.dictionary = new KeyDictionary(context, source.getType());
     }
@@ -130,8 +134,8 @@ final class TermsAggregator extends BucketAggregator {
     private int applyKeyFilters(int key) {
         if (key == checkedKeyCount && (aggregation.include != null || aggregation.exclude != null)) {
             checkedKeyCount++;
-            String text = format.formatValue(dictionary.getValue(key));
-            excludedKeys.set(key, !include.test(text) || exclude.test(text));
+            TypedValue value = dictionary.getValue(key);
+            excludedKeys.set(key, !include.test(value) || exclude.test(value));
         }
         return key;
     }

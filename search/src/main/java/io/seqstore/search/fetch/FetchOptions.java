@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.seqstore.search.query.JsonFields;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,9 @@ public record FetchOptions(
                         JsonFields.requireScalar(owner, definition).asText(), null);
             }
             JsonFields fields = new JsonFields(owner, definition);
-            FieldRequest request = new FieldRequest(fields.requireString("field"), fields.getString("format"));
+            String format = fields.getString("format");
+            FieldRequest request = new FieldRequest(
+                    fields.requireString("field"), Objects.equals(format, "use_field_mapping") ? null : format);
             fields.getChoice("include_unmapped", "false");
             fields.rejectUnreadKeys();
             return request;

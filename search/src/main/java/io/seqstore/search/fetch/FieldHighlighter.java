@@ -2,11 +2,13 @@ package io.seqstore.search.fetch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.query.HighlightTerms;
 import io.seqstore.search.query.Token;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 
 /** Marks a query's terms in the values of one field, by analyzing them again. */
@@ -18,10 +20,14 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
     /** Returns the fragments with the most matches. */
     List<String> highlightValues(List<JsonNode> values) {
         List<Fragment> fragments = new ArrayList<>();
+        Analyzer analyzer = Analyzers.getAnalyzer(field.getMapping().getAnalyzerName());
         for (JsonNode value : values) {
             String text = value.asText();
             if (text.length() <= field.getMapping().getIgnoreAbove()) {
-                addFragments(text, terms.selectMatches(Token.analyzeText(field, text, MAX_TOKEN_COUNT)), fragments);
+                addFragments(
+                        text,
+                        terms.selectMatches(Token.analyzeText(field, analyzer, text, MAX_TOKEN_COUNT)),
+                        fragments);
             }
         }
         return fragments.stream()

@@ -43,6 +43,9 @@ public record HighlightOptions(
     private HighlightOptions withOverrides(String pattern, JsonFields fields) {
         fields.getChoice("type", "unified", "plain");
         fields.getChoice("no_match_size", "0");
+        if (fields.getNode("pre_tags") != null) {
+            fields.requireNode("post_tags");
+        }
         HighlightOptions options = new HighlightOptions(
                 pattern,
                 parseTag(fields, "pre_tags", openingTag),
@@ -50,8 +53,12 @@ public record HighlightOptions(
                 fields.getInt("fragment_size", fragmentSize, 0),
                 fields.getInt("number_of_fragments", fragmentCount, 0),
                 fields.getBoolean("require_field_match", requiresFieldMatch),
-                fields.getChoice("encoder", "default", "html").equals("html") || escapesHtml,
-                fields.getChoice("order", "none", "score").equals("score") || ordersByScore);
+                fields.getNode("encoder") == null
+                        ? escapesHtml
+                        : fields.getChoice("encoder", "default", "html").equals("html"),
+                fields.getNode("order") == null
+                        ? ordersByScore
+                        : fields.getChoice("order", "none", "score").equals("score"));
         fields.rejectUnreadKeys();
         return options;
     }

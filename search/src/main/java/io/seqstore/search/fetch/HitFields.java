@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
@@ -50,12 +51,14 @@ final class HitFields {
         this.ignoredField = resolveDocValueField("_ignored", null);
         SearchView view = context.getView();
         for (FetchOptions.FieldRequest request : options.fields()) {
+            view.getFieldVariants(request.pattern()).forEach(field -> validateRequest(request, field));
             for (String name : context.expandFieldPattern(request.pattern())) {
                 resolveGroup(name)
                         .fields
                         .put(
                                 name,
                                 view.getFieldVariants(name).stream()
+                                        .filter(field -> isRenderable(field.getMapping()))
                                         .map(field -> new SourceField(
                                                 field.getMapping(),
                                                 new SourceValues(field, view.getCatalog()),
@@ -88,8 +91,26 @@ final class HitFields {
                 : resolveGroup(nestedPath).children.computeIfAbsent(nestedPath, path -> new FieldGroup(path + "."));
     }
 
+    /** A pattern skips what an exact name is refused for. */
+    private void validateRequest(FetchOptions.FieldRequest request, SearchField field) {
+        if (!isRenderable(field.getMapping())) {
+            throw StoreException.ofIllegalArgument("[fields] does not support field [" + field.getName() + "] of type ["
+                    + field.getMapping().typeName() + "]; use [_source]");
+        }
+        if (request.format() != null) {
+            context.checkFormat(field, field.getKind().isDate());
+        }
+    }
+
+    private static boolean isRenderable(FieldMapping field) {
+        return field.kind() != FieldKind.UNINDEXED
+                || field.typeName().equals("binary")
+                || field.typeName().equals("version");
+    }
+
     private DocValueField resolveDocValueField(String name, @Nullable String pattern) {
         ValueSource source = ValueSource.resolve(context, name, ValueType.STRING);
+        source.checkFormat(pattern);
         return new DocValueField(new Column(source), new ValueFormat(source.getFormat(), pattern, ZoneOffset.UTC));
     }
 
@@ -165,7 +186,7 @@ final class HitFields {
                 continue;
             }
             try {
-                TypedValue parsed = variant.inputFormat.parseValue(value, context.getNowMillis());
+                TypedValue parsed = parseIndexedValue(variant, value);
                 if (kind == FieldKind.FLOAT) {
                     output.add((float) parsed.toDouble());
                 } else {
@@ -176,6 +197,20 @@ final class HitFields {
                 // The value does not fit this variant.
             }
         }
+    }
+
+    private TypedValue parseIndexedValue(SourceField variant, JsonNode value) {
+        ValueType type = variant.inputFormat.getType();
+        if (type.isDate()) {
+            return variant.inputFormat.parseLiteralDate(value.asText());
+        }
+        if (type == ValueType.STRING) {
+            return TypedValue.ofBytes(type, variant.mapping.normalizeTerm(value.asText()));
+        }
+        TypedValue parsed = variant.inputFormat.parseValue(value, context.getNowMillis());
+        return type == ValueType.DOUBLE
+                ? TypedValue.ofDouble(type, variant.mapping.roundValue(parsed.toDouble()))
+                : parsed;
     }
 
     private static void appendValue(TypedValue value, ValueFormat format, ArrayNode output) {

@@ -49,8 +49,7 @@ public final class HitRenderer {
                 ? List.of()
                 : order.keys().stream().map(key -> new SortColumn(key, context)).toList();
         if (!options.highlights().isEmpty()) {
-            HighlightTerms terms = new HighlightTerms();
-            context.buildQuery(query, terms);
+            HighlightTerms terms = HighlightTerms.ofQuery(query.toQuery(context));
             options.highlights().forEach(highlight -> addHighlighters(highlight, terms));
         }
     }
@@ -58,8 +57,7 @@ public final class HitRenderer {
     private void addHighlighters(HighlightOptions highlight, HighlightTerms allTerms) {
         for (String name : context.expandFieldPattern(highlight.fieldPattern())) {
             for (SearchField field : context.getView().getFieldVariants(name)) {
-                HighlightTerms terms =
-                        highlight.requiresFieldMatch() ? allTerms.selectField(field.getName()) : allTerms;
+                HighlightTerms terms = highlight.requiresFieldMatch() ? allTerms.selectField(field) : allTerms;
                 if (!terms.isEmpty() && (field.getKind() == FieldKind.TEXT || field.getKind() == FieldKind.KEYWORD)) {
                     highlightedFields.put(
                             name,

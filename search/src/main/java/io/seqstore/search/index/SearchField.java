@@ -24,6 +24,7 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
@@ -84,18 +85,18 @@ public final class SearchField {
     }
 
     /** For TEXT, KEYWORD and IP. */
-    public Query newTermsQuery(Collection<BytesRef> terms) {
+    public MultiTermQuery newTermsQuery(Collection<BytesRef> terms) {
         return new TermInSetQuery(getSearchableName(), terms);
     }
 
     /** For TEXT, KEYWORD and IP. A null bound is open. */
-    public Query newTermRangeQuery(
+    public MultiTermQuery newTermRangeQuery(
             @Nullable BytesRef lower, @Nullable BytesRef upper, boolean includeLower, boolean includeUpper) {
         return new TermRangeQuery(getSearchableName(), lower, upper, includeLower, includeUpper);
     }
 
     /** For TEXT and KEYWORD: prefix, wildcard, regexp and fuzzy queries. {@code automaton} is deterministic, over code points. */
-    public Query newAutomatonQuery(Automaton automaton) {
+    public MultiTermQuery newAutomatonQuery(Automaton automaton) {
         return new AutomatonQuery(new Term(getSearchableName()), automaton);
     }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -20,7 +21,6 @@ import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +39,7 @@ public final class FieldQueries {
             QueryContext context, String name, boolean lenient, Function<SearchField, @Nullable Query> factory) {
         context.countClauses(1);
         List<SearchField> variants = context.getView().getFieldVariants(name);
+        rejectUnindexedMetadata(context, name);
         List<Query> queries = new ArrayList<>();
         for (SearchField field : variants) {
             try {
@@ -62,6 +63,12 @@ public final class FieldQueries {
         return variants.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, 0);
     }
 
+    private static void rejectUnindexedMetadata(QueryContext context, String name) {
+        if (FieldCatalog.isMetadataName(name) && context.getView().getField(name) == null) {
+            throw StoreException.ofIllegalArgument("this type of query is not supported on [" + name + "]");
+        }
+    }
+
     private static Query createQuery(
             QueryContext context, String name, Function<SearchField, @Nullable Query> factory) {
         return requireNonNull(combineVariants(context, name, false, factory));
@@ -81,10 +88,12 @@ public final class FieldQueries {
         if (isVirtualField(pattern)) {
             return Queries.ALL;
         }
+        rejectUnindexedMetadata(context, pattern);
         boolean isObject = !Wildcards.isPattern(pattern) && context.getView().getField(pattern) == null;
         List<Query> queries = context.expandFieldPattern(isObject ? pattern + ".*" : pattern).stream()
                 .flatMap(name -> context.getView().getFieldVariants(name).stream())
-                .filter(field -> field.getMapping().isSearchable())
+                .filter(field ->
+                        field.getMapping().isSearchable() || field.getName().equals(pattern))
                 .map(SearchField::newExistsQuery)
                 .toList();
         return new ConstantScoreQuery(Queries.combineClauses(queries, BooleanClause.Occur.SHOULD));
@@ -113,8 +122,7 @@ public final class FieldQueries {
 
     private static Query matchStrings(QueryContext context, SearchField field, List<String> texts) {
         Set<BytesRef> terms = texts.stream().map(field::normalizeTerm).collect(Collectors.toSet());
-        context.recordHighlight(highlight -> highlight.addTerms(field, terms::contains));
-        return field.newTermsQuery(terms);
+        return new BudgetedTermsQuery(field.newTermsQuery(terms), context);
     }
 
     /** A value can stand for a range: an address block, or a date without a time. */
@@ -132,7 +140,7 @@ public final class FieldQueries {
                     queries.add(range.toQuery(context, field));
                 }
             } else if (value.asText().contains("/")) {
-                queries.add(matchAddress(field, value.asText()));
+                queries.add(matchAddress(context, field, value.asText()));
             } else {
                 addresses.add(ValueFormat.ofField(field, null, ZoneOffset.UTC).parseAddress(value.asText()));
             }
@@ -140,7 +148,7 @@ public final class FieldQueries {
         queries.add(
                 field.getKind().isNumeric()
                         ? field.newLongSetQuery(numbers.toArray())
-                        : field.newTermsQuery(addresses));
+                        : new BudgetedTermsQuery(field.newTermsQuery(addresses), context));
         return new ConstantScoreQuery(Queries.combineClauses(queries, BooleanClause.Occur.SHOULD));
     }
 
@@ -150,17 +158,12 @@ public final class FieldQueries {
                     .toQuery(context, field);
         }
         return field.getKind() == FieldKind.IP
-                ? matchAddress(field, value.asText())
-                : matchTerm(context, field, field.normalizeTerm(value.asText()));
-    }
-
-    static Query matchTerm(QueryContext context, SearchField field, BytesRef term) {
-        context.recordHighlight(highlight -> highlight.addTerms(field, term::equals));
-        return field.newTermQuery(term);
+                ? matchAddress(context, field, value.asText())
+                : field.newTermQuery(field.normalizeTerm(value.asText()));
     }
 
     /** Matches one address, or a block in CIDR notation. */
-    private static Query matchAddress(SearchField field, String text) {
+    private static Query matchAddress(QueryContext context, SearchField field, String text) {
         ValueFormat format = ValueFormat.ofField(field, null, ZoneOffset.UTC);
         String[] parts = text.split("/", 2);
         BytesRef first = format.parseAddress(parts[0]);
@@ -177,7 +180,7 @@ public final class FieldQueries {
             first.bytes[first.length - 1 - bit / 8] &= (byte) ~(1 << (bit % 8));
             last.bytes[first.length - 1 - bit / 8] |= (byte) (1 << (bit % 8));
         }
-        return field.newTermRangeQuery(first, last, true, true);
+        return new BudgetedTermsQuery(field.newTermRangeQuery(first, last, true, true), context);
     }
 
     static Query createRangeQuery(QueryContext context, String name, RangeBounds bounds) {
@@ -195,17 +198,17 @@ public final class FieldQueries {
                 && context.getView().getFieldVariants(field.getName()).size() > 1) {
             return Queries.NONE;
         }
-        return field.newTermRangeQuery(
-                encodeBound(field, bounds.lower()),
-                encodeBound(field, bounds.upper()),
-                bounds.includesLower(),
-                bounds.includesUpper());
+        BytesRef lower = encodeBound(context, field, bounds.lower());
+        BytesRef upper = encodeBound(context, field, bounds.upper());
+        return new BudgetedTermsQuery(
+                field.newTermRangeQuery(lower, upper, bounds.includesLower(), bounds.includesUpper()), context);
     }
 
-    private static @Nullable BytesRef encodeBound(SearchField field, @Nullable JsonNode bound) {
+    private static @Nullable BytesRef encodeBound(QueryContext context, SearchField field, @Nullable JsonNode bound) {
         if (bound == null) {
             return null;
         }
+        context.reserveBytes(AUTOMATON_STATE_BYTES * bound.asText().length());
         return field.getKind() == FieldKind.IP
                 ? ValueFormat.ofField(field, null, ZoneOffset.UTC).parseAddress(bound.asText())
                 : field.normalizeTerm(bound.asText());
@@ -218,9 +221,7 @@ public final class FieldQueries {
             Automaton automaton = compiler.apply(pattern);
             return context.createIndexQuery(indexName -> Operations.run(automaton, indexName));
         }
-        if (name.equals("_id")) {
-            throw StoreException.ofIllegalArgument("[" + queryType + "] queries on [_id] are not supported");
-        }
+
         return createQuery(
                 context,
                 name,
@@ -240,10 +241,6 @@ public final class FieldQueries {
                             + "] which is of type [" + field.getMapping().typeName() + "]");
         }
         context.reserveBytes(AUTOMATON_STATE_BYTES * automaton.getNumStates());
-        context.recordHighlight(highlight -> {
-            ByteRunAutomaton matcher = new ByteRunAutomaton(automaton);
-            highlight.addTerms(field, term -> matcher.run(term.bytes, term.offset, term.length));
-        });
-        return field.newAutomatonQuery(automaton);
+        return new BudgetedTermsQuery(field.newAutomatonQuery(automaton), context);
     }
 }

@@ -1,13 +1,26 @@
 package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefIterator;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
 
 /** The terms and phrases that a query looks for, by field. */
 public final class HighlightTerms {
@@ -18,21 +31,55 @@ public final class HighlightTerms {
 
     private final List<Clause> clauses = new ArrayList<>();
 
-    void addTerms(SearchField field, Predicate<BytesRef> matcher) {
-        clauses.add(new Clause(field.getName(), List.of(matcher), new int[1], 0));
+    /** Omits prohibited clauses. */
+    public static HighlightTerms ofQuery(Query root) {
+        HighlightTerms result = new HighlightTerms();
+        root.visit(result.new ClauseVisitor());
+        return result;
     }
 
-    void addPhrase(SearchField field, List<BytesRef> terms, int[] positions, int slop) {
-        clauses.add(new Clause(
-                field.getName(),
-                terms.stream().<Predicate<BytesRef>>map(term -> term::equals).toList(),
-                positions,
-                Math.min(slop, MAX_SLOP)));
+    private final class ClauseVisitor extends QueryVisitor {
+        @Override
+        public void consumeTerms(Query query, Term... terms) {
+            List<Predicate<BytesRef>> matchers = Stream.of(terms)
+                    .<Predicate<BytesRef>>map(term -> term.bytes()::equals)
+                    .toList();
+            clauses.add(
+                    query instanceof PhraseQuery phrase
+                            ? new Clause(
+                                    phrase.getField(),
+                                    matchers,
+                                    phrase.getPositions(),
+                                    Math.min(phrase.getSlop(), MAX_SLOP))
+                            : new Clause(terms[0].field(), matchers, new int[1], 0));
+        }
+
+        @Override
+        public void consumeTermsMatching(Query query, String field, Supplier<ByteRunAutomaton> automaton) {
+            // The automaton of a long list of terms is far larger than the list.
+            Predicate<BytesRef> matcher = query instanceof TermInSetQuery set
+                    ? readTerms(set.getBytesRefIterator())::contains
+                    : term -> automaton.get().run(term.bytes, term.offset, term.length);
+            clauses.add(new Clause(field, List.of(matcher), new int[1], 0));
+        }
     }
 
-    public HighlightTerms selectField(String field) {
+    private static Set<BytesRef> readTerms(BytesRefIterator iterator) {
+        Set<BytesRef> terms = new HashSet<>();
+        try {
+            for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
+                terms.add(BytesRef.deepCopyOf(term));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return terms;
+    }
+
+    public HighlightTerms selectField(SearchField field) {
+        String indexedName = field.getMapping().getIndexedName();
         HighlightTerms selection = new HighlightTerms();
-        clauses.stream().filter(clause -> clause.field.equals(field)).forEach(selection.clauses::add);
+        clauses.stream().filter(clause -> clause.field.equals(indexedName)).forEach(selection.clauses::add);
         return selection;
     }
 

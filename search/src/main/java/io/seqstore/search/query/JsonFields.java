@@ -163,9 +163,14 @@ public final class JsonFields {
     }
 
     public void rejectUnreadKeys() {
-        List<String> keys = getUnreadKeys();
-        if (!keys.isEmpty()) {
-            throw createError("[" + owner + "] does not support [" + keys.getFirst() + "]");
+        rejectKeys(getUnreadKeys());
+    }
+
+    public void rejectKeys(List<String> keys) {
+        for (String key : keys) {
+            if (object.has(key)) {
+                throw createError("[" + owner + "] does not support [" + key + "]");
+            }
         }
     }
 }

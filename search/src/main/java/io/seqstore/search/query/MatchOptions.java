@@ -2,6 +2,7 @@ package io.seqstore.search.query;
 
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.apache.lucene.search.BooleanClause;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ record MatchOptions(
         ZoneId zone) {
     static MatchOptions parse(JsonFields fields, boolean isPhrase, boolean defaultLenient) {
         fields.ignoreKeys("auto_generate_synonyms_phrase_query", "max_expansions");
+        if (isPhrase) {
+            fields.rejectKeys(List.of("fuzziness"));
+        }
         return new MatchOptions(
                 isPhrase,
                 fields.getInt("slop", 0, 0),

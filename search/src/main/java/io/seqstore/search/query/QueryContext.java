@@ -8,7 +8,6 @@ import io.seqstore.search.index.SearchView;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryContext implements AutoCloseable {
     private static final long RESERVATION_STEP_BYTES = 64 * 1024;
     private static final long CLAUSE_BYTES = 2048;
+    private static final long TERM_STATE_BYTES = 64;
 
     static {
         IndexSearcher.setMaxClauseCount(Queries.MAX_CLAUSE_COUNT);
@@ -37,7 +37,7 @@ public final class QueryContext implements AutoCloseable {
     private int clauseCount;
     private long usedBytes;
     private long reservedBytes;
-    private @Nullable HighlightTerms highlightTerms;
+
     private @Nullable DocumentBatch scratchBatch;
 
     public QueryContext(
@@ -53,17 +53,6 @@ public final class QueryContext implements AutoCloseable {
         this.nowMillis = nowMillis;
         this.task = task;
         this.fieldErrors = fieldErrors;
-    }
-
-    /** Builds a query, which adds the terms that it matches to {@code terms}. */
-    public Query buildQuery(QueryDefinition definition, @Nullable HighlightTerms terms) {
-        HighlightTerms enclosingTerms = highlightTerms;
-        highlightTerms = terms;
-        try {
-            return definition.toQuery(this);
-        } finally {
-            highlightTerms = enclosingTerms;
-        }
     }
 
     /** Call before allocating. A negative {@code byteCount} makes room for later allocations. */
@@ -82,10 +71,12 @@ public final class QueryContext implements AutoCloseable {
         task.releaseBytes(reservedBytes);
     }
 
-    void recordHighlight(Consumer<HighlightTerms> recorder) {
-        if (highlightTerms != null) {
-            recorder.accept(highlightTerms);
-        }
+    /** Returns the number of documents in the largest segment. */
+    int getMaxSegmentSize() {
+        return getSearcher().getLeafContexts().stream()
+                .mapToInt(segment -> segment.reader().maxDoc())
+                .max()
+                .orElse(0);
     }
 
     /** Enforces the clause limit while a query is built: a text times a field pattern can expand to millions. */
@@ -95,7 +86,9 @@ public final class QueryContext implements AutoCloseable {
         if (clauseCount > Queries.MAX_CLAUSE_COUNT) {
             throw new IndexSearcher.TooManyClauses();
         }
-        reserveBytes(count * CLAUSE_BYTES);
+        reserveBytes(count
+                * (CLAUSE_BYTES
+                        + TERM_STATE_BYTES * getSearcher().getLeafContexts().size()));
     }
 
     public SearchView getView() {
@@ -150,6 +143,20 @@ public final class QueryContext implements AutoCloseable {
             throw error;
         }
         fieldErrors.recordError(use, error);
+    }
+
+    /** Records whether the {@code format} that the request gives for {@code field} fits its type. */
+    public void checkFormat(SearchField field, boolean isSupported) {
+        String use = "format of " + field.getName();
+        if (isSupported) {
+            fieldErrors.recordValidUse(use);
+        } else {
+            reportTypeError(
+                    field,
+                    use,
+                    StoreException.ofIllegalArgument("Field [" + field.getName() + "] of type ["
+                            + field.getMapping().typeName() + "] does not support [format]"));
+        }
     }
 
     public Weight createWeight(QueryDefinition definition, ScoreMode scoreMode) throws IOException {

@@ -117,11 +117,7 @@ public final class QueryParser {
             BooleanQuery.Builder builder = new BooleanQuery.Builder();
             clauses.forEach((occur, definitions) -> {
                 for (QueryDefinition definition : definitions) {
-                    builder.add(
-                            occur == BooleanClause.Occur.MUST_NOT
-                                    ? context.buildQuery(definition, null)
-                                    : definition.toQuery(context),
-                            occur);
+                    builder.add(definition.toQuery(context), occur);
                 }
             });
             BooleanQuery query = builder.build();

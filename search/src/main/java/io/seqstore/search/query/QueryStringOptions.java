@@ -107,8 +107,7 @@ record QueryStringOptions(
                 return null;
             }
             List<Query> clauses = new ArrayList<>();
-            tokens.subList(0, tokens.size() - 1)
-                    .forEach(token -> clauses.add(FieldQueries.matchTerm(context, field, token.term())));
+            tokens.subList(0, tokens.size() - 1).forEach(token -> clauses.add(field.newTermQuery(token.term())));
             clauses.add(FieldQueries.matchPattern(
                     context,
                     field,

@@ -79,7 +79,7 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             return FieldQueries.createExistsQuery(context, text);
         }
         Matcher comparison = COMPARISON.matcher(text);
-        if (name != null && !quoted && comparison.matches()) {
+        if (!selectFields(name).selectsAllFields() && !quoted && comparison.matches()) {
             boolean inclusive = !comparison.group(2).isEmpty();
             return comparison.group(1).equals(">")
                     ? getRangeQuery(name, comparison.group(3), null, inclusive, true)

@@ -75,6 +75,12 @@ public final class SearchTask implements AutoCloseable {
         reservedBytes += byteCount;
     }
 
+    /** Counts memory that is already allocated, even beyond the budget. */
+    public synchronized void recordBytes(long byteCount) {
+        budget.reservedBytes.addAndGet(byteCount);
+        reservedBytes += byteCount;
+    }
+
     public synchronized void releaseBytes(long byteCount) {
         long releasedBytes = Math.min(byteCount, reservedBytes);
         reservedBytes -= releasedBytes;

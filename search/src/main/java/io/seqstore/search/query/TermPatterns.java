@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class TermPatterns {
     public static final int MAX_PATTERN_LENGTH = 1000;
 
+    private static final int MAX_FUZZY_LENGTH = 255;
     private static final int MAX_STATE_COUNT = 10_000;
 
     private TermPatterns() {}
@@ -89,6 +90,7 @@ public final class TermPatterns {
         boolean isCounted =
                 expression.kind == RegExp.Kind.REGEXP_REPEAT_MIN || expression.kind == RegExp.Kind.REGEXP_REPEAT_MINMAX;
         double stateCount = (expression.s == null ? 1 : expression.s.length() + 1)
+                + (expression.from == null ? 0 : expression.from.length / 8.0)
                 + estimateStateCount(expression.exp1)
                 + estimateStateCount(expression.exp2);
         return isCounted ? stateCount * Math.max(1, Math.max(expression.min, expression.max)) : stateCount;
@@ -96,6 +98,7 @@ public final class TermPatterns {
 
     /** Matches the terms within {@code editCount} edits of {@code term} that share its first {@code prefixLength} characters. */
     static Automaton compileFuzzy(String term, int editCount, int prefixLength, boolean transpositions) {
+        checkLength(term, MAX_FUZZY_LENGTH);
         int prefixEnd = term.offsetByCodePoints(0, Math.min(prefixLength, term.codePointCount(0, term.length())));
         return compile(
                 term,
@@ -103,11 +106,15 @@ public final class TermPatterns {
                         .toAutomaton(editCount, term.substring(0, prefixEnd)));
     }
 
-    private static Automaton compile(String pattern, Supplier<Automaton> builder) {
-        if (pattern.length() > MAX_PATTERN_LENGTH) {
+    private static void checkLength(String pattern, int maxLength) {
+        if (pattern.length() > maxLength) {
             throw StoreException.ofIllegalArgument("a pattern has [" + pattern.length()
-                    + "] characters, which exceeds the limit of [" + MAX_PATTERN_LENGTH + "]");
+                    + "] characters, which exceeds the limit of [" + maxLength + "]");
         }
+    }
+
+    private static Automaton compile(String pattern, Supplier<Automaton> builder) {
+        checkLength(pattern, MAX_PATTERN_LENGTH);
         try {
             return Operations.determinize(builder.get(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
         } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {

@@ -10,11 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code match}, {@code match_phrase} and {@code multi_match} queries. */
 final class TextQueries {
+    /** Repeated terms take quadratic time for each document, during which the search cannot be cancelled. */
+    private static final int MAX_SLOPPY_TERM_COUNT = 64;
+
     private TextQueries() {}
 
     static QueryDefinition parseMatch(String type, String name, JsonFields fields) {
         String text = fields.requireString("query");
         MatchOptions options = MatchOptions.parse(fields, type.equals("match_phrase"), false);
+        fields.rejectKeys(options.isPhrase() ? List.of("operator", "minimum_should_match") : List.of("slop"));
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(createMatchQuery(context, name, text, options), zeroTermsQuery);
     }
@@ -44,13 +48,13 @@ final class TextQueries {
                 context,
                 name,
                 options.lenient(),
-                field -> FieldQueries.isString(field)
+                field -> FieldQueries.isString(field) || !options.fuzziness().isExact()
                         ? matchText(context, field, text, options)
                         : FieldQueries.matchValue(context, field, TextNode.valueOf(text), options.zone()));
     }
 
     static List<Token> analyzeQueryText(QueryContext context, SearchField field, String text) {
-        List<Token> tokens = Token.analyzeText(field, text, Queries.MAX_CLAUSE_COUNT + 1);
+        List<Token> tokens = Token.analyzeText(field, field.getSearchAnalyzer(), text, Queries.MAX_CLAUSE_COUNT + 1);
         context.countClauses(Math.max(0, tokens.size() - 1));
         return tokens;
     }
@@ -61,12 +65,16 @@ final class TextQueries {
         List<BytesRef> terms = tokens.stream().map(Token::term).toList();
         if (options.isPhrase() && terms.size() > 1) {
             int[] positions = tokens.stream().mapToInt(Token::position).toArray();
-            context.recordHighlight(highlight -> highlight.addPhrase(field, terms, positions, options.slop()));
+            if (options.slop() > 0 && terms.size() > MAX_SLOPPY_TERM_COUNT) {
+                // Not a StoreException, which a lenient query would suppress.
+                throw new IllegalArgumentException("a phrase with [slop] has [" + terms.size()
+                        + "] terms, which exceeds the limit of [" + MAX_SLOPPY_TERM_COUNT + "]");
+            }
             return field.newPhraseQuery(terms, positions, options.slop());
         }
         List<Query> clauses = terms.stream()
                 .map(term -> options.fuzziness().isExact()
-                        ? FieldQueries.matchTerm(context, field, term)
+                        ? field.newTermQuery(term)
                         : FieldQueries.matchPattern(
                                 context, field, "fuzzy", options.fuzziness().compileTerm(term.utf8ToString())))
                 .toList();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
@@ -15,12 +16,12 @@ import org.apache.lucene.util.BytesRef;
 /** A term of an analyzed text, with the range of characters that it came from. */
 public record Token(BytesRef term, int position, int startOffset, int endOffset) {
     /** Returns at most {@code maxCount} tokens. The value of a keyword field is one token. */
-    public static List<Token> analyzeText(SearchField field, String text, int maxCount) {
+    public static List<Token> analyzeText(SearchField field, Analyzer analyzer, String text, int maxCount) {
         if (field.getKind() != FieldKind.TEXT) {
             return List.of(new Token(field.normalizeTerm(text), 0, 0, text.length()));
         }
         List<Token> tokens = new ArrayList<>();
-        try (TokenStream stream = field.getSearchAnalyzer().tokenStream(field.getName(), text)) {
+        try (TokenStream stream = analyzer.tokenStream(field.getName(), text)) {
             TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
             OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);

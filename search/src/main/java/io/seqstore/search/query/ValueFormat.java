@@ -123,7 +123,7 @@ public final class ValueFormat {
             case BOOLEAN ->
                 switch (text) {
                     case "true" -> TypedValue.ofNumber(type, 1);
-                    case "false" -> TypedValue.ofNumber(type, 0);
+                    case "false", "" -> TypedValue.ofNumber(type, 0);
                     default -> throw createParseError(text, null);
                 };
             case STRING -> TypedValue.ofBytes(type, new BytesRef(text));
@@ -148,7 +148,15 @@ public final class ValueFormat {
 
     /** Returns the column value; a date outside the type's range saturates. */
     long parseDate(String text, long nowMillis, boolean roundUp) {
-        Instant instant = DateMath.parseDate(text, dateFormat, zone, nowMillis, roundUp);
+        return encodeInstant(DateMath.parseDate(text, dateFormat, zone, nowMillis, roundUp));
+    }
+
+    /** Parses a date of a document, in which date math has no meaning. */
+    public TypedValue parseLiteralDate(String text) {
+        return TypedValue.ofNumber(type, encodeInstant(dateFormat.parse(text, zone, false)));
+    }
+
+    private long encodeInstant(Instant instant) {
         return type == ValueType.DATE_NANOS
                 ? TimeUnit.NANOSECONDS.convert(Instant.EPOCH.until(instant))
                 : TimeUnit.MILLISECONDS.convert(Instant.EPOCH.until(instant.truncatedTo(ChronoUnit.MILLIS)));

@@ -77,6 +77,13 @@ public final class ValueSource {
                                 : "has no doc values for sorting or aggregations; use a keyword field instead"));
     }
 
+    /** Refuses a {@code format} that the values would ignore. */
+    public void checkFormat(@Nullable String pattern) {
+        if (pattern != null && !variants.isEmpty()) {
+            context.checkFormat(variants.getFirst(), !getType().isBinary() && getType() != ValueType.BOOLEAN);
+        }
+    }
+
     /** Returns a source in which a document without values has {@code value}. */
     public ValueSource withMissing(TypedValue value) {
         return missingValue != null ? this : new ValueSource(context, variants, format, value);

@@ -217,6 +217,13 @@ class QueryPhaseTest {
             {'query':{'regexp':{'text':'.*a.{200}'}}} | cannot compile pattern
             {'query':{'regexp':{'text':'((a{999}){999}){999}'}}} | cannot compile pattern
             {'query':{'query_string':{'query':'a AND ('}}} | Failed to parse query
+            {'query':{'range':{'_id':{'gte':'a'}}}}                         | not supported on [_id]
+            {'query':{'exists':{'field':'_source'}}}                        | not supported on [_source]
+            {'query':{'match':{'text':{'query':'a b','slop':1}}}}           | [slop]
+            {'query':{'match_phrase':{'text':{'query':'a','fuzziness':1}}}} | [fuzziness]
+            {'query':{'match':{'count':{'query':'1','fuzziness':1}}}}       | Can only use fuzzy
+            {'aggs':{'a':{'terms':{'field':'text.keyword','format':'0'}}}}  | does not support [format]
+            {'sort':{'absent':{'unmapped_type':'number'}}}                  | [number]
             {'sort':'absent'} | No mapping found for [absent]
             {'sort':'text'} | use a keyword field
             {'size':-1} | [size]

@@ -1,8 +1,11 @@
 package io.seqstore.tests.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -10,6 +13,7 @@ import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -136,6 +140,7 @@ class OpenSearchDifferentialIT {
                     + values.nextOption(
                             "fields",
                             "[\"message\",\"title*\",\"uid\"]",
+                            "[\"c*\",\"ok\",\"ratio\",\"load\",\"ta*\",\"time\"]",
                             "[{\"field\":\"time\",\"format\":\"strict_date_optional_time_nanos\"}]")
                     + "}";
         });
@@ -146,6 +151,75 @@ class OpenSearchDifferentialIT {
         compareRandomRequests(queries ->
                 "{\"sort\":\"uid\",\"query\":" + queries.createTextQuery().replaceAll(SLOP_OPTION, "")
                         + ",\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"*\":{}}}}");
+    }
+
+    @Test
+    void highlightsNoProhibitedTerms() {
+        compareRandomRequests(queries -> {
+            RandomValues values = queries.values();
+            String text = values.joinValues(
+                    3,
+                    " OR ",
+                    () -> values.selectOne("%s", "%s", "(NOT %s)")
+                            .formatted(values.selectOne(
+                                    values.nextWord(),
+                                    "err*",
+                                    "d?sk",
+                                    "/time.*/",
+                                    RandomValues.quoteText(values.nextText(2)))));
+            return "{\"sort\":\"uid\",\"query\":{\"query_string\":{\"default_field\":\"title\",\"query\":"
+                    + RandomValues.quoteText(text)
+                    + "}},\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"title\":{}}"
+                    + values.nextOption("encoder", "\"html\"") + "}}";
+        });
+    }
+
+    @Test
+    void scrollsSamePages() {
+        RandomQueries queries = new RandomQueries(new RandomValues(SEED), false);
+        assertNoDifferences(Stream.generate(() -> "{\"size\":%d,\"sort\":[{\"%s\":\"%s\"},\"uid\"],\"query\":%s}"
+                        .formatted(
+                                100 + queries.values().nextInt(400),
+                                queries.selectValueField().name(),
+                                queries.values().selectOne("asc", "desc"),
+                                queries.createQuery(1)))
+                .limit(REQUEST_COUNT / 20)
+                .map(body -> JsonComparison.findDifference(
+                        body, readPages(openSearch.getClient(), body), readPages(cluster.getClient(), body))));
+    }
+
+    private static JsonNode readPages(JsonClient client, String body) {
+        ArrayNode pages = JsonNodeFactory.instance.arrayNode();
+        JsonNode page = client.post("/explicit/_search?scroll=1m", body).requireSuccess();
+        while (!page.at("/hits/hits").isEmpty()) {
+            pages.add(page.get("hits"));
+            page = client.post("/_search/scroll?scroll=1m", Map.of("scroll_id", page.get("_scroll_id")))
+                    .requireSuccess();
+        }
+        return pages;
+    }
+
+    /** Both systems interpolate, in different ways. {@code uid} is uniform, so a difference in value is one in rank. */
+    @Test
+    void computesPercentilesWithinOnePercent() {
+        RandomQueries queries = new RandomQueries(new RandomValues(SEED), false);
+        for (int comparedCount = 0; comparedCount < REQUEST_COUNT / 20; ) {
+            String body = "{\"size\":0,\"aggs\":{\"result\":{\"percentiles\":{\"field\":\"uid\"}}},\"query\":"
+                    + queries.createQuery(1) + "}";
+            JsonNode expected =
+                    openSearch.getClient().post("/explicit/_search", body).requireSuccess();
+            if (expected.at("/hits/total/value").asInt() >= ID_COUNT / 4) {
+                JsonNode actual =
+                        cluster.getClient().post("/explicit/_search", body).requireSuccess();
+                assertThat(expected.findValue("values").properties())
+                        .hasSize(7)
+                        .allSatisfy(entry -> assertThat(
+                                        actual.findValue(entry.getKey()).asDouble())
+                                .as(body)
+                                .isCloseTo(entry.getValue().asDouble(), within(ID_COUNT / 100.0)));
+                comparedCount++;
+            }
+        }
     }
 
     /** Scores depend on a shard's term statistics, so they are comparable only on one shard without deletes. */

@@ -2,6 +2,9 @@ package io.seqstore.search.query.sort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueType;
@@ -51,14 +54,10 @@ public record SortKey(
                 fields.getChoice(
                         "mode", descending ? "max" : "min", descending ? "min" : "max", "sum", "avg", "median"),
                 isScore || !unmappedType.isEmpty(),
-                switch (unmappedType) {
-                    case "keyword", "" -> ValueType.STRING;
-                    case "ip" -> ValueType.IP;
-                    case "double", "float", "half_float" -> ValueType.DOUBLE;
-                    case "boolean" -> ValueType.BOOLEAN;
-                    case "date" -> ValueType.DATE;
-                    default -> ValueType.LONG;
-                },
+                unmappedType.isEmpty()
+                        ? ValueType.STRING
+                        : FieldFormat.ofField(new SearchField(FieldCatalog.createField(name, unmappedType)))
+                                .type(),
                 fields.getString("format"));
         fields.rejectUnreadKeys();
         return key;

@@ -1,0 +1,76 @@
+package io.seqstore.tests.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Searches on a node whose {@code search.memory_limit} runs out. */
+class SearchMemoryIT {
+    private static final int PAGE_SIZE = 80;
+
+    /** A page has 8 MB, more than the socket buffers hold, and rendering it reserves four times as much. */
+    @Test
+    void chargesUnreadResponsesAndRepeatsRefusedScrollPage() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("search.memory_limit", "36mb")
+                .start()) {
+            JsonClient client = cluster.getClient();
+            client.put(
+                            "/large",
+                            "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0},\"mappings\":{\"enabled\":false}}")
+                    .requireSuccess();
+            String item = "{\"index\":{}}\n{\"text\":\"" + "x".repeat(100_000) + "\"}\n";
+            for (int bulk = 0; bulk < 4; bulk++) {
+                client.post("/large/_bulk?refresh=true", item.repeat(PAGE_SIZE / 2))
+                        .requireSuccess();
+            }
+            String path = "/large/_search?sort=_doc&size=" + PAGE_SIZE;
+            JsonNode firstPage = client.post(path + "&scroll=5m").requireSuccess();
+            Map<String, String> continuation =
+                    Map.of("scroll_id", firstPage.path("_scroll_id").asText());
+            Polling.waitUntil("the first page is released", () -> readReservedBytes(client) < 1_000_000);
+
+            try (var _ = requestWithoutReading(URI.create(client.getBaseUrl()), path)) {
+                assertThat(client.post("/_search/scroll", continuation).status())
+                        .isEqualTo(429);
+            }
+
+            Polling.waitUntil("the unread response is released", () -> readReservedBytes(client) < 1_000_000);
+            JsonNode hits = client.post("/_search/scroll", continuation)
+                    .requireSuccess()
+                    .at("/hits/hits");
+            assertThat(hits.size()).isEqualTo(PAGE_SIZE);
+            assertThat(hits.findValuesAsText("_id")).doesNotContainAnyElementsOf(firstPage.findValuesAsText("_id"));
+        }
+    }
+
+    private static double readReservedBytes(JsonClient client) {
+        String prefix = "seqstore_search_memory_bytes ";
+        return client.get("/metrics")
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Socket requestWithoutReading(URI node, String path) throws IOException {
+        Socket socket = new Socket();
+        socket.setReceiveBufferSize(4096);
+        socket.connect(new InetSocketAddress(node.getHost(), node.getPort()));
+        socket.getOutputStream().write(("GET " + path + " HTTP/1.1\r\n\r\n").getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 200");
+        return socket;
+    }
+}

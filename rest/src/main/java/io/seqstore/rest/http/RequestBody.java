@@ -126,13 +126,15 @@ public final class RequestBody {
         }
     }
 
-    public
     /** Sets an idempotent action that runs once the response has been written, or has failed. */
-    synchronized void setReleaseListener(Runnable listener) {
+    public synchronized void setReleaseListener(Runnable listener) {
         releaseListener = listener;
+        if (isReleased) {
+            listener.run();
+        }
     }
 
-    void release() {
+    public synchronized void release() {
         releaseListener.run();
         isReleased = true;
         buffer.release();

@@ -294,6 +294,18 @@ class QueryPhaseTest {
     }
 
     @Test
+    void chargesExpandedTermsOfEachClause() throws IOException {
+        addShard(
+                IntStream.range(0, 100).mapToObj(id -> "{'name':'n" + id + "'}").toArray(String[]::new));
+        String query = IntStream.range(0, 500)
+                .mapToObj(bound -> "name:[" + bound + " TO %1$s]")
+                .collect(Collectors.joining(" ", "{'query':{'query_string':{'query':'", "'}}}"));
+
+        assertThat(runSearch(query.formatted("n0")).getTotalHits()).isEqualTo(1);
+        assertRefused(query.formatted("n9"), 429, "search.memory_limit");
+    }
+
+    @Test
     void stopsWhenCancelledOrExpired() throws IOException {
         addShard("{'count':1}");
         SearchTask cancelledTask = new SearchTask(budget, Duration.ofMinutes(1));

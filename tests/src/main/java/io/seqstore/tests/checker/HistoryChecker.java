@@ -26,6 +26,11 @@ public final class HistoryChecker {
         for (Event.InvalidResponse response : history.getEvents(Event.InvalidResponse.class)) {
             violations.add(Rule.INVALID_RESPONSE, response.description());
         }
+        for (Event.ModelCheck check : history.getEvents(Event.ModelCheck.class)) {
+            if (check.difference() != null) {
+                violations.add(Rule.MODEL_MISMATCH, check.toString());
+            }
+        }
         RecoveryChecker.checkRecoveries(history, fileCopyAllowed, violations);
         FinalState finalState = new FinalState(history, violations);
         LogChecker.checkLogs(history, finalState, violations);
@@ -47,6 +52,7 @@ public final class HistoryChecker {
                                     + describeOutcome(request.outcome()),
                             1L,
                             Long::sum);
+                case Event.ModelCheck check -> counts.merge("model " + check.kind(), 1L, Long::sum);
                 default -> counts.merge(event.getClass().getSimpleName(), 1L, Long::sum);
             }
         }

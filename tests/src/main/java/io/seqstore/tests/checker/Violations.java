@@ -26,6 +26,7 @@ public final class Violations {
         ROLLED_BACK_READ("P7"),
         UNKNOWN_DOCUMENT("P7"),
         WRONG_SEARCH_RESULT("P7"),
+        MODEL_MISMATCH("P7"),
         INVALID_RESPONSE("P7"),
         INSUFFICIENT_HISTORY("none");
 

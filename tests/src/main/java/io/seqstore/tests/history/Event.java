@@ -21,12 +21,21 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.FinalCopy.class),
     @JsonSubTypes.Type(Event.Assignment.class),
     @JsonSubTypes.Type(Event.Recovery.class),
+    @JsonSubTypes.Type(Event.ModelCheck.class),
+    @JsonSubTypes.Type(Event.ModelState.class),
     @JsonSubTypes.Type(Event.InvalidResponse.class),
     @JsonSubTypes.Type(Event.Note.class)
 })
 public sealed interface Event {
     /** A request's interval on the recorder's monotonic clock, and where it was sent. */
-    record Call(long startNanos, long endNanos, String target) {}
+    record Call(long startNanos, long endNanos, String target) {
+        /** Later than every recorded time, which may come from another process. */
+        private static final long FINAL_TIME_NANOS = Long.MAX_VALUE / 2;
+
+        public static Call createFinalRead(String target) {
+            return new Call(FINAL_TIME_NANOS, FINAL_TIME_NANOS + 1, "final read of " + target);
+        }
+    }
 
     /** The first event. The log index is append-only; the register index holds {@code keyCount} documents. */
     record Header(
@@ -94,6 +103,12 @@ public sealed interface Event {
 
     record Recovery(String index, int shard, String node, String mode, long fileBytes, String reason, boolean finished)
             implements ShardEvent {}
+
+    /** A response that was compared with a client's model. {@code difference} is null if they agree. */
+    record ModelCheck(Call call, String kind, @Nullable String difference) implements Event {}
+
+    /** All documents that {@code groups} must hold after the run. */
+    record ModelState(String index, List<Long> groups, List<StoredDocument> documents) implements Event {}
 
     /** A response that is wrong whatever the other requests did. */
     record InvalidResponse(String description) implements Event {}

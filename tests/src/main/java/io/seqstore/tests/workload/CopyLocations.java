@@ -3,6 +3,7 @@ package io.seqstore.tests.workload;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.tests.history.Event;
+import io.seqstore.tests.history.Recorder;
 import io.seqstore.tests.http.JsonClient;
 import java.util.List;
 import java.util.Map;

@@ -11,6 +11,7 @@ import io.seqstore.tests.history.Outcome;
 import io.seqstore.tests.history.Version;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.model.CopyComparison;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads every copy after the workload has ended and the faults are repaired. */
 public final class FinalReader {
-    /** Later than every recorded time, which may come from another process. */
-    private static final long FINAL_TIME_NANOS = Long.MAX_VALUE / 2;
-
     private static final int MAX_GETS_PER_COPY = 1_000;
     private static final int IDS_PER_REQUEST = 100;
     private static final int CONCURRENT_COPY_COUNT = 8;
@@ -62,7 +60,7 @@ public final class FinalReader {
                 Queries.parseRecoveries(reader.sendRequest("GET", Queries.formatRecoveryPath(reader.header), null)));
         // A coordinator may still have been retrying a write whose client had timed out.
         return reader.waitForConvergence().equals(copies)
-                ? history.append(reader.events)
+                ? history.append(reader.events).append(CopyComparison.compareCopies(history, reader.selectClient()))
                 : appendFinalReads(history, urls);
     }
 
@@ -134,7 +132,7 @@ public final class FinalReader {
                 getDocuments(copy, sample.stream().map(Version::id).toList());
         for (int index = 0; index < sample.size(); index++) {
             events.add(new Event.LogGet(
-                    createCall(copy.node()), sample.get(index), Documents.parseGetResult(documents.get(index))));
+                    Event.Call.createFinalRead(copy.node()), sample.get(index), Documents.parseGetResult(documents.get(index))));
         }
     }
 
@@ -148,7 +146,7 @@ public final class FinalReader {
             Version result = Documents.parseGetResult(documents.get(index));
             Outcome outcome = result == null ? Outcome.NOT_FOUND : Outcome.FOUND;
             events.add(new Event.RegisterRequest(
-                    createCall(copy.node()), keys.get(index), Action.GET, Version.UNKNOWN, null, outcome, result));
+                    Event.Call.createFinalRead(copy.node()), keys.get(index), Action.GET, Version.UNKNOWN, null, outcome, result));
         }
     }
 
@@ -196,13 +194,13 @@ public final class FinalReader {
             String path = "/" + index + "/_search" + parameter;
             if (index.equals(header.registerIndex())) {
                 events.add(Queries.parseRegisterSearch(
-                        createCall(path), sendRequest("POST", path, Queries.REGISTER_SEARCH)));
+                        Event.Call.createFinalRead(path), sendRequest("POST", path, Queries.REGISTER_SEARCH)));
                 continue;
             }
             bulks.stream().gather(Gatherers.windowFixed(2_000)).forEach(window -> {
                 JsonNode response =
                         sendRequest("POST", path, Queries.formatLogSearch(window.getFirst(), window.getLast()));
-                events.add(Queries.parseLogSearch(createCall(path), window.getFirst(), window.getLast(), response));
+                events.add(Queries.parseLogSearch(Event.Call.createFinalRead(path), window.getFirst(), window.getLast(), response));
             });
         }
     }
@@ -216,9 +214,5 @@ public final class FinalReader {
     private JsonClient selectClient() {
         return new JsonClient(urls.get(ThreadLocalRandom.current().nextInt(urls.size())))
                 .withTimeout(Duration.ofSeconds(45));
-    }
-
-    private static Event.Call createCall(String target) {
-        return new Event.Call(FINAL_TIME_NANOS, FINAL_TIME_NANOS + 1, "final read of " + target);
     }
 }

@@ -1,8 +1,9 @@
 package io.seqstore.tests.workload;
 
 import io.seqstore.tests.history.Event;
+import io.seqstore.tests.history.Recorder;
 import io.seqstore.tests.http.JsonClient;
-import io.seqstore.tests.workload.Recorder.Exchange;
+import io.seqstore.tests.history.Recorder.Exchange;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,11 +28,7 @@ final class SearchClient {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         String index = selectIndex();
         if (random.nextInt(4) == 0) {
-            Exchange refresh = recorder.sendRequest(client, "POST", "/" + index + "/_refresh", null);
-            if (refresh.status() == 200
-                    && refresh.body().requiredAt("/_shards/failed").asInt() == 0) {
-                recorder.recordEvent(new Event.Refresh(refresh.call(), index));
-            }
+            recorder.refreshIndex(client, index);
         }
         String path = "/" + index + "/_search"
                 + (random.nextBoolean()

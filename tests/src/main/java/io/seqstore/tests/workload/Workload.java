@@ -2,7 +2,11 @@ package io.seqstore.tests.workload;
 
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.history.Event;
+import io.seqstore.tests.history.Recorder;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.model.ModelClient;
+import io.seqstore.tests.model.RolloverClient;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +31,7 @@ public final class Workload implements AutoCloseable {
     private final RegisterClient registers;
     private final LogClient logs;
     private final SearchClient searches;
+    private final List<ModelClient> modelClients = new ArrayList<>();
     private final Progress progress = new Progress();
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
@@ -56,6 +61,9 @@ public final class Workload implements AutoCloseable {
         registers = new RegisterClient(recorder, locations, progress);
         logs = new LogClient(recorder, locations, progress);
         searches = new SearchClient(recorder, locations);
+        if (options.modelClientCount > 0) {
+            startModelClients(options);
+        }
         startClients(options, locations);
     }
 
@@ -75,8 +83,35 @@ public final class Workload implements AutoCloseable {
                         .equals("green"));
     }
 
-    private void startClients(WorkloadOptions options, CopyLocations locations) {
+    private void startModelClients(WorkloadOptions options) {
+        JsonClient setupClient = clients.getFirst().withTimeout(Duration.ofMinutes(2));
+        String index = options.indexPrefix + "-model";
+        createIndex(setupClient, index, options);
+        ModelClient.putMapping(setupClient, index);
+        for (int group = 0; group < options.modelClientCount; group++) {
+            ModelClient model = new ModelClient(recorder, index, options.modelGroupCount);
+            if (group == 0 && options.snapshotLocation != null) {
+                model.enableSnapshots(setupClient, options.snapshotLocation);
+            }
+            modelClients.add(model);
+            startClient(group, 60, client -> model.sendNextRequest(client, selectReader()));
+        }
+        for (RolloverClient.Target target : RolloverClient.Target.values()) {
+            RolloverClient rollover = new RolloverClient(recorder, options.indexPrefix, target);
+            rollover.createTarget(setupClient, options.replicaCount);
+            startClient(
+                    ThreadLocalRandom.current().nextInt(groupCount),
+                    250,
+                    client -> rollover.writeAndSearch(client, selectReader()));
+        }
+    }
 
+    /** Returns any node, with a timeout that limits how long an unresponsive one blocks a client of another group. */
+    private JsonClient selectReader() {
+        return selectRandom(clients).withTimeout(Duration.ofSeconds(4));
+    }
+
+    private void startClients(WorkloadOptions options, CopyLocations locations) {
         for (int writer = 0; writer < options.bulkWriterCount; writer++) {
             startClient(
                     writer, options.bulkDelayMillis, client -> logs.writeBulk(client, selectRandom(clients), options));
@@ -147,6 +182,10 @@ public final class Workload implements AutoCloseable {
         return logs.getRejectedBulkCount();
     }
 
+    public boolean hasModelCheck(String kind) {
+        return recorder.hasModelCheck(kind);
+    }
+
     public List<String> findWriteKindsAcknowledgedSince(long startNanos) {
         return progress.findKinds(true, startNanos);
     }
@@ -179,6 +218,8 @@ public final class Workload implements AutoCloseable {
     public void close() throws IOException {
         running = false;
         threads.close();
+        modelClients.forEach(ModelClient::recordState);
+        modelClients.clear();
         recorder.close();
     }
 }

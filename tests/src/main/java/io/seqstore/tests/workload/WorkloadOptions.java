@@ -1,5 +1,6 @@
 package io.seqstore.tests.workload;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The size and rate of a workload. */
@@ -41,4 +42,17 @@ public final class WorkloadOptions {
             names = "--padding-bytes",
             description = "Whitespace added to each log document, for large requests with a small history.")
     public int paddingBytes;
+
+    @Option(
+            names = "--model-clients",
+            description = "Clients that predict every response on PREFIX-model. Any also adds two rollover clients.")
+    public int modelClientCount;
+
+    @Option(names = "--model-groups", description = "Groups of up to 150 documents per model client.")
+    public int modelGroupCount = 30;
+
+    @Option(
+            names = "--snapshot-location",
+            description = "A directory under path.repo, in which one model client takes and restores snapshots.")
+    public @Nullable String snapshotLocation;
 }

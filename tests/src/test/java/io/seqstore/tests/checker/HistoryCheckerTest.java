@@ -88,6 +88,12 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsADifferenceFromAModel() {
+        events.add(new Event.ModelCheck(createCall(0, 10), "searches", "total: expected=1, actual=2"));
+        assertViolations(Rule.MODEL_MISMATCH);
+    }
+
+    @Test
     void detectsALostOverwrite() {
         addWrite(60, 70, Action.INDEX, Outcome.UPDATED, THIRD);
         assertViolations(Rule.LOST_WRITE);

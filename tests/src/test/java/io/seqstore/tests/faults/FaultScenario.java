@@ -124,6 +124,13 @@ final class FaultScenario implements AutoCloseable {
         logStep("every shard acknowledges writes");
     }
 
+    /** Waits until at least one response of each kind has been compared with a model. */
+    void waitForModelChecks(String... kinds) {
+        for (String kind : kinds) {
+            waitUntil("the history has model " + kind, () -> workload.hasModelCheck(kind));
+        }
+    }
+
     long getRejectedBulkCount() {
         return workload.getRejectedBulkCount();
     }
@@ -189,13 +196,13 @@ final class FaultScenario implements AutoCloseable {
         });
     }
 
-    /** Asks the node to flush and compact both indices on all copies, which may fail during a fault. */
+    /** Asks the node to flush and compact the workload's indices on all copies, which may fail during a fault. */
     void requestCompaction(String name) {
         JsonClient client = cluster.getClient(name).withTimeout(Duration.ofSeconds(3));
         try {
             for (String action : List.of("_flush", "_forcemerge")) {
                 workload.recordNote(action + " returned "
-                        + client.post("/" + LOGS + "," + REGISTERS + "/" + action)
+                        + client.post("/check-*/" + action)
                                 .text());
             }
         } catch (UncheckedIOException exception) {
@@ -356,8 +363,8 @@ final class FaultScenario implements AutoCloseable {
         return checkHistory(false);
     }
 
-    void checkPromisesAllowingFileCopy() throws Exception {
-        checkHistory(true);
+    Map<String, Long> checkPromisesAllowingFileCopy() throws Exception {
+        return checkHistory(true);
     }
 
     private Map<String, Long> checkHistory(boolean fileCopyAllowed) throws Exception {

@@ -1,4 +1,4 @@
-package io.seqstore.tests;
+package io.seqstore.tests.command;
 
 import io.seqstore.tests.checker.HistoryChecker;
 import io.seqstore.tests.checker.Violations;

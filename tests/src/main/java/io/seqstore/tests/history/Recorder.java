@@ -1,11 +1,11 @@
-package io.seqstore.tests.workload;
+package io.seqstore.tests.history;
 
+import java.util.HashSet;
+import java.util.function.Function;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.seqstore.common.Json;
-import io.seqstore.tests.history.Event;
-import io.seqstore.tests.history.Outcome;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Times requests, classifies their responses and writes the history file. Thread-safe. */
-final class Recorder implements AutoCloseable {
+public final class Recorder implements AutoCloseable {
     private static final int NOT_SENT = -1;
     private static final int NO_RESPONSE = 0;
 
@@ -26,11 +26,12 @@ final class Recorder implements AutoCloseable {
     private final SequenceWriter writer;
     private final long originNanos = System.nanoTime();
     private final AtomicLong nextValue = new AtomicLong();
+    private final Set<String> modelCheckKinds = new HashSet<>();
     private final Set<String> notedErrors = ConcurrentHashMap.newKeySet();
 
-    record Exchange(Event.Call call, int status, JsonNode body) {
+    public record Exchange(Event.Call call, int status, JsonNode body) {
         /** Returns the item's own result, or the failure of the whole bulk. */
-        Exchange getBulkItem(int itemIndex) {
+        public Exchange getBulkItem(int itemIndex) {
             if (status != 200) {
                 return this;
             }
@@ -40,26 +41,26 @@ final class Recorder implements AutoCloseable {
         }
     }
 
-    Recorder(Path historyFile, Event.Header header) throws IOException {
+    public Recorder(Path historyFile, Event.Header header) throws IOException {
         this.header = header;
         writer = Json.MAPPER.writerFor(Event.class).withRootValueSeparator("\n").writeValues(historyFile.toFile());
         recordEvent(header);
     }
 
-    Event.Header getHeader() {
+    public Event.Header getHeader() {
         return header;
     }
 
     /** Returns the first of {@code count} consecutive values that no other request item has. */
-    long reserveValues(int count) {
+    public long reserveValues(int count) {
         return nextValue.getAndAdd(count);
     }
 
-    long getTimeNanos() {
+    public long getTimeNanos() {
         return System.nanoTime() - originNanos;
     }
 
-    Exchange sendRequest(JsonClient client, String method, String path, @Nullable Object body) {
+    public Exchange sendRequest(JsonClient client, String method, String path, @Nullable Object body) {
         long startNanos = getTimeNanos();
         int status;
         JsonNode responseBody = MissingNode.getInstance();
@@ -75,7 +76,7 @@ final class Recorder implements AutoCloseable {
     }
 
     /** Classifies a response to a document request, or one item of a bulk response. */
-    Outcome classifyResponse(Exchange exchange) {
+    public Outcome classifyResponse(Exchange exchange) {
         int status = exchange.status;
         JsonNode body = exchange.body;
         String errorType = body.path("error").path("type").asText();
@@ -97,8 +98,29 @@ final class Recorder implements AutoCloseable {
         return status == 429 || status == NOT_SENT ? Outcome.REJECTED : Outcome.UNKNOWN;
     }
 
+    /** Returns whether every shard was refreshed, and records the refresh if so. */
+    public boolean refreshIndex(JsonClient client, String index) {
+        Exchange refresh = sendRequest(client, "POST", "/" + index + "/_refresh", null);
+        boolean refreshed = refresh.status == 200 && refresh.body.requiredAt("/_shards/failed").asInt() == 0;
+        if (refreshed) {
+            recordEvent(new Event.Refresh(refresh.call, index));
+        }
+        recordFailure(refresh);
+        return refreshed;
+    }
+
+    /** Records a failure, or how the body differs from a model. Returns whether the request was answered. */
+    public boolean checkResponse(Exchange exchange, String kind, Function<JsonNode, @Nullable String> findDifference) {
+        if (exchange.status != 200) {
+            recordFailure(exchange);
+            return false;
+        }
+        recordEvent(new Event.ModelCheck(exchange.call, kind, findDifference.apply(exchange.body)));
+        return true;
+    }
+
     /** All requests are valid and their indices exist, so only statuses 429, 503 and 504 are acceptable errors. */
-    void recordFailure(Exchange exchange) {
+    public void recordFailure(Exchange exchange) {
         int status = exchange.status;
         if (status >= 400 && status != 429 && status != 503 && status != 504) {
             recordEvent(new Event.InvalidResponse(exchange.toString()));
@@ -109,7 +131,14 @@ final class Recorder implements AutoCloseable {
         }
     }
 
-    synchronized void recordEvent(Event event) {
+    public synchronized boolean hasModelCheck(String kind) {
+        return modelCheckKinds.contains(kind);
+    }
+
+    public synchronized void recordEvent(Event event) {
+        if (event instanceof Event.ModelCheck check) {
+            modelCheckKinds.add(check.kind());
+        }
         try {
             writer.write(event);
         } catch (IOException exception) {

@@ -1,0 +1,20 @@
+package io.seqstore.tests.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+/** A live document with its metadata. {@code routing} is empty unless the write had one. */
+public record StoredDocument(String id, String routing, long versionNumber, long seqNo, long term, JsonNode source) {
+    /** Parses a search hit or a found document. */
+    public static StoredDocument parseHit(JsonNode hit) {
+        return parseMetadata(hit, hit.path("_routing").asText(), hit.required("_source"));
+    }
+
+    public static StoredDocument parseMetadata(JsonNode metadata, String routing, JsonNode source) {
+        return new StoredDocument(
+                metadata.required("_id").asText(),
+                routing,
+                metadata.required("_version").asLong(),
+                metadata.required("_seq_no").asLong(),
+                metadata.required("_primary_term").asLong(),
+                source);
+    }
+}

@@ -114,6 +114,8 @@ class CommandLineIT {
     @ParameterizedTest
     @ValueSource(strings = {"ingest", "overwrite", "put", "update", "get"})
     void benchFindsNoWrongAnswer(String workload) throws Exception {
+        // bench waits for the backlog of whole nodes, where other tests' documents would stay for indexing.max_delay.
+        client.post("/_flush").requireSuccess();
         String output = runSeqstore(
                         "bench",
                         urlOption,

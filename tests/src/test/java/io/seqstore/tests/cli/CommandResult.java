@@ -18,6 +18,7 @@ record CommandResult(int exitStatus, String output) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + HOME.resolve("config/jvm-tool.options"),
+                "-XX:TieredStopAtLevel=1",
                 "-cp",
                 HOME + "/cli/target/lib/*",
                 "io.seqstore.cli.Main"));

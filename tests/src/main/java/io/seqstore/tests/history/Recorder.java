@@ -1,7 +1,5 @@
 package io.seqstore.tests.history;
 
-import java.util.HashSet;
-import java.util.function.Function;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -12,9 +10,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Times requests, classifies their responses and writes the history file. Thread-safe. */
@@ -101,7 +101,8 @@ public final class Recorder implements AutoCloseable {
     /** Returns whether every shard was refreshed, and records the refresh if so. */
     public boolean refreshIndex(JsonClient client, String index) {
         Exchange refresh = sendRequest(client, "POST", "/" + index + "/_refresh", null);
-        boolean refreshed = refresh.status == 200 && refresh.body.requiredAt("/_shards/failed").asInt() == 0;
+        boolean refreshed = refresh.status == 200
+                && refresh.body.requiredAt("/_shards/failed").asInt() == 0;
         if (refreshed) {
             recordEvent(new Event.Refresh(refresh.call, index));
         }

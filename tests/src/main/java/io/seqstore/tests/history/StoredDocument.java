@@ -1,6 +1,7 @@
 package io.seqstore.tests.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
+
 /** A live document with its metadata. {@code routing} is empty unless the write had one. */
 public record StoredDocument(String id, String routing, long versionNumber, long seqNo, long term, JsonNode source) {
     /** Parses a search hit or a found document. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Checks the model index after the run: the primaries must match each client's model, and every copy of a shard must
  * give the same search results. The latter covers replaced groups and a dynamic field with conflicting types too.
@@ -46,7 +47,8 @@ public final class CopyComparison {
             return List.of();
         }
         CopyComparison comparison = new CopyComparison(client, states.getFirst().index());
-        return Polling.retryUntilSuccess("every copy of " + comparison.index + " answers", () -> comparison.runChecks(states));
+        return Polling.retryUntilSuccess(
+                "every copy of " + comparison.index + " answers", () -> comparison.runChecks(states));
     }
 
     private List<Event> runChecks(List<Event.ModelState> states) {
@@ -55,18 +57,21 @@ public final class CopyComparison {
         List<Event> checks = new ArrayList<>();
         for (Event.ModelState state : states) {
             ModelSearch search = ModelSearch.summarizeGroups(state.groups());
-            JsonNode response = client.post("/" + index + "/_search", search.formatBody()).requireSuccess();
+            JsonNode response =
+                    client.post("/" + index + "/_search", search.formatBody()).requireSuccess();
             checks.add(createCheck(index, "final states", search.findDifference(state.documents(), response)));
         }
         Map<Integer, Map<String, Object>> firstSummariesByShard = new HashMap<>();
         for (JsonNode copy : copies) {
             int shardNumber = copy.required("shard").asInt();
-            Map<String, Object> summary = summarizeCopy(shardNumber, copy.required("node").asText());
+            Map<String, Object> summary =
+                    summarizeCopy(shardNumber, copy.required("node").asText());
             Map<String, Object> expected = firstSummariesByShard.computeIfAbsent(shardNumber, _ -> summary);
             checks.add(createCheck(copy.toString(), "final copies", Differences.compareMaps(expected, summary)));
         }
         JsonNode digests = client.post("/" + index + "/_verify").requireSuccess();
-        checks.add(createCheck(index, "digests", digests.required("consistent").asBoolean() ? null : digests.toString()));
+        checks.add(
+                createCheck(index, "digests", digests.required("consistent").asBoolean() ? null : digests.toString()));
         if (!listCopies().equals(copies)) {
             throw new IllegalStateException("a late write or a relocation changed copies=" + copies);
         }
@@ -74,11 +79,16 @@ public final class CopyComparison {
     }
 
     private JsonNode listCopies() {
-        return client.get("/_cat/shards/" + index + "?format=json&h=shard,prirep,node,seq_no.max,seq_no.global_checkpoint").requireSuccess();
+        return client.get("/_cat/shards/" + index
+                        + "?format=json&h=shard,prirep,node,seq_no.max,seq_no.global_checkpoint")
+                .requireSuccess();
     }
 
     private Map<String, Object> summarizeCopy(int shardNumber, String node) {
-        JsonNode response = client.post("/" + index + "/_search?preference=_shards:" + shardNumber + "%7C_only_nodes:" + node, SUMMARY_SEARCH).requireSuccess();
+        JsonNode response = client.post(
+                        "/" + index + "/_search?preference=_shards:" + shardNumber + "%7C_only_nodes:" + node,
+                        SUMMARY_SEARCH)
+                .requireSuccess();
         Map<String, Object> summary = Differences.indexByPosition(ModelSearch.parseHits(response));
         summary.put("total", response.requiredAt("/hits/total"));
         response.required("aggregations").forEachEntry((name, aggregation) -> {

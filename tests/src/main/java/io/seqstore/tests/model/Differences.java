@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** Short descriptions of how two large results differ. Null means that they are equal. */
 final class Differences {
     private static final int MAX_EXAMPLE_COUNT = 2;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+
 /** Documents that only one client writes. Their state is known exactly until a write has an unknown outcome. */
 final class DocumentGroup {
     private static final int CLIENT_ID_COUNT = 100;

@@ -1,12 +1,12 @@
 package io.seqstore.tests.model;
 
-import io.seqstore.tests.history.Recorder.Exchange;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Outcome;
 import io.seqstore.tests.history.Recorder;
+import io.seqstore.tests.history.Recorder.Exchange;
 import io.seqstore.tests.history.StoredDocument;
 import io.seqstore.tests.http.JsonClient;
 import java.util.ArrayList;
@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A sequential client that is the only writer of its documents, so it can predict every response exactly. A write with
  * an unknown outcome may take effect at any later time; the client then replaces that write's group with a new one.
@@ -72,7 +73,10 @@ public final class ModelClient {
     private boolean writeBulk(JsonClient client) {
         List<ModelWrite> writes = generateWrites();
         String refresh = ModelSources.selectSkewed(List.of("false", "true", "wait_for"));
-        Exchange bulk = recorder.sendRequest(client, "POST", "/" + index + "/_bulk?refresh=" + refresh,
+        Exchange bulk = recorder.sendRequest(
+                client,
+                "POST",
+                "/" + index + "/_bulk?refresh=" + refresh,
                 writes.stream().map(ModelWrite::formatBulkItem).collect(Collectors.joining()));
         if (refresh.equals("false")) {
             delayVisibility(bulk);
@@ -117,12 +121,17 @@ public final class ModelClient {
         List<StoredDocument> documents = List.copyOf(group.liveDocuments.values());
         ModelQuery query = generateQuery(List.of(group.number), documents);
         List<StoredDocument> matches = query.findMatches(documents);
-        Exchange exchange = recorder.sendRequest(client, "POST", "/" + index + "/_delete_by_query?scroll_size=20", "{\"query\":" + query.json() + "}");
+        Exchange exchange = recorder.sendRequest(
+                client, "POST", "/" + index + "/_delete_by_query?scroll_size=20", "{\"query\":" + query.json() + "}");
         delayVisibility(exchange);
         matches.forEach(match -> group.liveDocuments.remove(match.id()));
         group.maxVersionNumber++;
-        boolean answered = recorder.checkResponse(exchange, "deletes by query", body -> Differences.compareMaps(
-                Map.of("deleted", matches.size()), Map.of("deleted", body.required("deleted").asInt())));
+        boolean answered = recorder.checkResponse(
+                exchange,
+                "deletes by query",
+                body -> Differences.compareMaps(
+                        Map.of("deleted", matches.size()),
+                        Map.of("deleted", body.required("deleted").asInt())));
         if (!answered) {
             replaceGroup(group);
         }
@@ -133,8 +142,10 @@ public final class ModelClient {
         waitForVisibility(writer);
         Event.ModelState state = getState();
         ModelSearch search = ModelSearch.generateSearch(generateQuery(state.groups(), state.documents()));
-        return recorder.checkResponse(recorder.sendRequest(reader, "POST", getSearchPath(), search.formatBody()),
-                "searches", body -> search.findDifference(state.documents(), body));
+        return recorder.checkResponse(
+                recorder.sendRequest(reader, "POST", getSearchPath(), search.formatBody()),
+                "searches",
+                body -> search.findDifference(state.documents(), body));
     }
 
     private boolean checkScroll(JsonClient writer, JsonClient reader) {
@@ -143,13 +154,17 @@ public final class ModelClient {
         }
         waitForVisibility(writer);
         Event.ModelState state = getState();
-        return scroll.openScroll(reader, getSearchPath(), generateQuery(state.groups(), state.documents()), state.documents());
+        return scroll.openScroll(
+                reader, getSearchPath(), generateQuery(state.groups(), state.documents()), state.documents());
     }
 
     private boolean checkMultiGet(JsonClient client) {
         DocumentGroup group = ModelSources.selectSkewed(groups);
-        List<ObjectNode> items = group.ids.stream().map(id -> group.createMetadata().put("_id", id)).toList();
-        Exchange exchange = recorder.sendRequest(client, "POST", "/" + index + "/_mget?preference=_local", Map.of("docs", items));
+        List<ObjectNode> items = group.ids.stream()
+                .map(id -> group.createMetadata().put("_id", id))
+                .toList();
+        Exchange exchange =
+                recorder.sendRequest(client, "POST", "/" + index + "/_mget?preference=_local", Map.of("docs", items));
         return recorder.checkResponse(exchange, "multi-gets", body -> {
             Map<String, StoredDocument> expected = new HashMap<>(group.liveDocuments);
             Map<String, StoredDocument> actual = new HashMap<>();
@@ -168,13 +183,16 @@ public final class ModelClient {
     /** The dynamic fields of every acknowledged write are reported, without a refresh. */
     private boolean checkFieldCapabilities(JsonClient client) {
         Exchange exchange = recorder.sendRequest(client, "GET", "/" + index + "/_field_caps?fields=labels.*", null);
-        return recorder.checkResponse(exchange, "field lists", body -> getState().documents().stream()
-                .flatMap(document -> document.source().path("labels").propertyStream())
-                .map(label -> "labels." + label.getKey())
-                .filter(field -> !body.required("fields").has(field))
-                .map(field -> "field=" + field + " is missing")
-                .findFirst()
-                .orElse(null));
+        return recorder.checkResponse(
+                exchange,
+                "field lists",
+                body -> getState().documents().stream()
+                        .flatMap(document -> document.source().path("labels").propertyStream())
+                        .map(label -> "labels." + label.getKey())
+                        .filter(field -> !body.required("fields").has(field))
+                        .map(field -> "field=" + field + " is missing")
+                        .findFirst()
+                        .orElse(null));
     }
 
     private void delayVisibility(Exchange write) {
@@ -183,7 +201,9 @@ public final class ModelClient {
 
     /** Usually refreshes; otherwise, or if that fails, waits for the refresh interval. */
     private void waitForVisibility(JsonClient client) {
-        if (recorder.getTimeNanos() <= visibleTimeNanos && ThreadLocalRandom.current().nextInt(10) > 0 && recorder.refreshIndex(client, index)) {
+        if (recorder.getTimeNanos() <= visibleTimeNanos
+                && ThreadLocalRandom.current().nextInt(10) > 0
+                && recorder.refreshIndex(client, index)) {
             visibleTimeNanos = 0;
         }
         long remainingNanos = visibleTimeNanos - recorder.getTimeNanos();
@@ -194,19 +214,25 @@ public final class ModelClient {
 
     private String getSearchPath() {
         boolean searchReplicas = recorder.getTimeNanos() / PREFERENCE_PERIOD_NANOS % 6 == 5;
-        return "/" + index + "/_search?allow_partial_search_results=false" + (searchReplicas ? "&preference=_local" : "");
+        return "/" + index + "/_search?allow_partial_search_results=false"
+                + (searchReplicas ? "&preference=_local" : "");
     }
 
     private static ModelQuery generateQuery(List<Long> groupNumbers, List<StoredDocument> documents) {
         ModelQuery scope = ModelQuery.matchGroups(groupNumbers);
-        return documents.isEmpty() ? scope : scope.intersectWith(ModelQuery.generateQuery(ModelSources.selectUniform(documents).source()));
+        return documents.isEmpty()
+                ? scope
+                : scope.intersectWith(ModelQuery.generateQuery(
+                        ModelSources.selectUniform(documents).source()));
     }
 
     private Event.ModelState getState() {
         return new Event.ModelState(
                 index,
                 groups.stream().map(group -> group.number).toList(),
-                groups.stream().flatMap(group -> group.liveDocuments.values().stream()).toList());
+                groups.stream()
+                        .flatMap(group -> group.liveDocuments.values().stream())
+                        .toList());
     }
 
     private void replaceGroup(DocumentGroup group) {

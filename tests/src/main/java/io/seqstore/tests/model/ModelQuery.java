@@ -10,11 +10,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+
 /** A query in the query DSL, and the same query as a predicate on sources. */
 record ModelQuery(String json, Predicate<JsonNode> predicate) {
     static ModelQuery matchGroups(List<Long> groups) {
         Set<Long> groupSet = Set.copyOf(groups);
-        return createLeaf("terms", "group", groups, source -> groupSet.contains(source.path("group").asLong()));
+        return createLeaf(
+                "terms",
+                "group",
+                groups,
+                source -> groupSet.contains(source.path("group").asLong()));
     }
 
     /** {@code sample} is any source; time ranges begin at its timestamp. */
@@ -34,7 +39,9 @@ record ModelQuery(String json, Predicate<JsonNode> predicate) {
     }
 
     List<StoredDocument> findMatches(Collection<StoredDocument> documents) {
-        return documents.stream().filter(document -> predicate.test(document.source())).toList();
+        return documents.stream()
+                .filter(document -> predicate.test(document.source()))
+                .toList();
     }
 
     private static ModelQuery generateLeaf(JsonNode sample) {
@@ -43,31 +50,67 @@ record ModelQuery(String json, Predicate<JsonNode> predicate) {
         String level = ModelSources.selectUniform(ModelSources.LEVELS);
         String subnet = "10.0." + random.nextInt(4) + ".";
         return switch (random.nextInt(12)) {
-            case 0 -> createLeaf("term", "level", level, source -> source.path("level").asText().equals(level));
-            case 1 -> createLeaf("prefix", "tags", word, source -> source.path("tags").valueStream().anyMatch(tag -> tag.asText().startsWith(word)));
+            case 0 ->
+                createLeaf(
+                        "term",
+                        "level",
+                        level,
+                        source -> source.path("level").asText().equals(level));
+            case 1 ->
+                createLeaf(
+                        "prefix",
+                        "tags",
+                        word,
+                        source -> source.path("tags")
+                                .valueStream()
+                                .anyMatch(tag -> tag.asText().startsWith(word)));
             case 2 -> matchText("match", word);
             case 3 -> matchText("match_phrase", "w0 " + word);
             case 4 -> matchAtLeast("latency", random.nextInt(ModelSources.MAX_LATENCY));
             case 5 -> matchAtLeast("@timestamp", sample.path("@timestamp").asLong());
             case 6 -> matchAtLeast("labels." + ModelSources.selectLabelName(), random.nextInt(ModelSources.MAX_LABEL));
-            case 7 -> createLeaf("exists", "field", "tags", source -> !source.path("tags").isEmpty());
-            case 8 -> createLeaf("term", "address", subnet + "0/24", source -> source.path("address").asText().startsWith(subnet));
-            case 9 -> createLeaf("term", "labels.owner.keyword", word, source -> source.at("/labels/owner").asText().equals(word));
+            case 7 ->
+                createLeaf(
+                        "exists",
+                        "field",
+                        "tags",
+                        source -> !source.path("tags").isEmpty());
+            case 8 ->
+                createLeaf(
+                        "term",
+                        "address",
+                        subnet + "0/24",
+                        source -> source.path("address").asText().startsWith(subnet));
+            case 9 ->
+                createLeaf(
+                        "term",
+                        "labels.owner.keyword",
+                        word,
+                        source -> source.at("/labels/owner").asText().equals(word));
             default -> new ModelQuery("{\"match_all\":{}}", _ -> true);
         };
     }
 
     private static ModelQuery matchText(String type, String text) {
-        return createLeaf(type, "message", text, source -> (" " + source.path("message").asText() + " ").contains(" " + text + " "));
+        return createLeaf(
+                type,
+                "message",
+                text,
+                source -> (" " + source.path("message").asText() + " ").contains(" " + text + " "));
     }
 
     private static ModelQuery matchAtLeast(String field, long minimum) {
         JsonPointer pointer = JsonPointer.compile("/" + field.replace('.', '/'));
-        return createLeaf("range", field, Map.of("gte", minimum), source -> source.at(pointer).asDouble(-1) >= minimum);
+        return createLeaf(
+                "range",
+                field,
+                Map.of("gte", minimum),
+                source -> source.at(pointer).asDouble(-1) >= minimum);
     }
 
     private static ModelQuery createLeaf(String type, String key, Object argument, Predicate<JsonNode> predicate) {
-        return new ModelQuery(Json.MAPPER.valueToTree(Map.of(type, Map.of(key, argument))).toString(), predicate);
+        return new ModelQuery(
+                Json.MAPPER.valueToTree(Map.of(type, Map.of(key, argument))).toString(), predicate);
     }
 
     private static ModelQuery createBool(String occurrence, String clauses, Predicate<JsonNode> predicate) {

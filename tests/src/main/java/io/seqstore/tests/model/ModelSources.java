@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** Random sources with explicit, dynamic, optional and multi-valued fields. */
 final class ModelSources {
     static final String MAPPING = """
@@ -33,7 +34,11 @@ final class ModelSources {
                 .put("group", Math.toIntExact(group))
                 .put("@timestamp", START_EPOCH_MILLIS + value * 10 + random.nextInt(5_000))
                 .put("address", "10.0." + random.nextInt(4) + "." + random.nextInt(256))
-                .put("message", Stream.generate(ModelSources::selectWord).limit(random.nextInt(1, 20)).collect(Collectors.joining(" ")));
+                .put(
+                        "message",
+                        Stream.generate(ModelSources::selectWord)
+                                .limit(random.nextInt(1, 20))
+                                .collect(Collectors.joining(" ")));
         if (random.nextInt(4) > 0) {
             // Sums of multiples of 0.25 are exact in any order.
             source.put("latency", random.nextInt(4 * MAX_LATENCY) / 4.0);
@@ -46,8 +51,13 @@ final class ModelSources {
     }
 
     static ObjectNode generatePatch(long value) {
-        ObjectNode patch = Json.MAPPER.createObjectNode().put("value", Math.toIntExact(value)).put("level", selectSkewed(LEVELS));
-        patch.putObject("labels").put(selectLabelName(), ThreadLocalRandom.current().nextInt(MAX_LABEL)).put("owner", selectWord());
+        ObjectNode patch = Json.MAPPER
+                .createObjectNode()
+                .put("value", Math.toIntExact(value))
+                .put("level", selectSkewed(LEVELS));
+        patch.putObject("labels")
+                .put(selectLabelName(), ThreadLocalRandom.current().nextInt(MAX_LABEL))
+                .put("owner", selectWord());
         return patch;
     }
 

@@ -7,12 +7,17 @@ import io.seqstore.tests.history.StoredDocument;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One bulk item, with its result as a function of the document that it finds.
  *
  * @param body the source line, or null for a delete
  */
-record ModelWrite(DocumentGroup group, String action, ObjectNode metadata, @Nullable ObjectNode body) {
+record ModelWrite(
+        DocumentGroup group,
+        String action,
+        ObjectNode metadata,
+        @Nullable ObjectNode body) {
     private static final String CONFLICT = "version_conflict_engine_exception";
 
     /** {@code result} is the item's result or error type. {@code source} is null unless the item stores one. */
@@ -27,7 +32,8 @@ record ModelWrite(DocumentGroup group, String action, ObjectNode metadata, @Null
         ObjectNode source = ModelSources.generateSource(group.number, value);
         return switch (random.nextInt(10)) {
             case 0 -> new ModelWrite(group, "create", metadata, source);
-            case 1 -> new ModelWrite(group, "index", group.acceptsGeneratedIds() ? group.createMetadata() : metadata, source);
+            case 1 ->
+                new ModelWrite(group, "index", group.acceptsGeneratedIds() ? group.createMetadata() : metadata, source);
             case 2, 3 -> new ModelWrite(group, "delete", addCondition(metadata, group, current), null);
             case 4, 5, 6 -> new ModelWrite(group, "update", metadata, generateUpdate(source, value));
             default -> new ModelWrite(group, "index", addCondition(metadata, group, current), source);
@@ -36,12 +42,18 @@ record ModelWrite(DocumentGroup group, String action, ObjectNode metadata, @Null
 
     private static ObjectNode generateUpdate(ObjectNode source, long value) {
         ObjectNode patch = ModelSources.generatePatch(value);
-        return Json.MAPPER.valueToTree(switch (ThreadLocalRandom.current().nextInt(5)) {
-            case 0 -> Map.of("doc", source, "doc_as_upsert", true);
-            case 1 -> Map.of("doc", patch, "upsert", source);
-            case 2 -> Map.of("doc", source.retain("group"), "detect_noop", ThreadLocalRandom.current().nextBoolean());
-            default -> Map.of("doc", patch);
-        });
+        return Json.MAPPER.valueToTree(
+                switch (ThreadLocalRandom.current().nextInt(5)) {
+                    case 0 -> Map.of("doc", source, "doc_as_upsert", true);
+                    case 1 -> Map.of("doc", patch, "upsert", source);
+                    case 2 ->
+                        Map.of(
+                                "doc",
+                                source.retain("group"),
+                                "detect_noop",
+                                ThreadLocalRandom.current().nextBoolean());
+                    default -> Map.of("doc", patch);
+                });
     }
 
     private static ObjectNode addCondition(ObjectNode metadata, DocumentGroup group, @Nullable StoredDocument current) {
@@ -51,7 +63,11 @@ record ModelWrite(DocumentGroup group, String action, ObjectNode metadata, @Null
             metadata.put("if_seq_no", current.seqNo() + random.nextInt(2)).put("if_primary_term", current.term());
         } else if (choice == 1) {
             metadata.put("version_type", random.nextBoolean() ? "external" : "external_gte")
-                    .put("version", current == null ? group.maxVersionNumber + 1 : Math.max(1, current.versionNumber() + random.nextInt(-1, 3)));
+                    .put(
+                            "version",
+                            current == null
+                                    ? group.maxVersionNumber + 1
+                                    : Math.max(1, current.versionNumber() + random.nextInt(-1, 3)));
         }
         return metadata;
     }
@@ -70,7 +86,8 @@ record ModelWrite(DocumentGroup group, String action, ObjectNode metadata, @Null
     }
 
     /** Applies the write to its group, and returns how the response {@code item} differs from the model, or null. */
-    @Nullable String applyResult(JsonNode item) {
+    @Nullable
+    String applyResult(JsonNode item) {
         String id = item.required("_id").asText();
         StoredDocument current = group.liveDocuments.get(id);
         Expectation expected = predictResult(current);
@@ -78,9 +95,12 @@ record ModelWrite(DocumentGroup group, String action, ObjectNode metadata, @Null
         long versionNumber = item.path("_version").asLong();
         boolean deletes = expected.result.equals("deleted");
         // The internal version of a new document depends on whether compaction has dropped its tombstone.
-        long expectedVersionNumber = metadata.path("version").asLong(current == null ? versionNumber : current.versionNumber() + 1);
-        if (!result.equals(expected.result) || ((expected.source != null || deletes) && versionNumber != expectedVersionNumber)) {
-            return action + " " + metadata + " returned " + item + ", expected result=" + expected.result + " on " + current + " with body=" + body;
+        long expectedVersionNumber =
+                metadata.path("version").asLong(current == null ? versionNumber : current.versionNumber() + 1);
+        if (!result.equals(expected.result)
+                || ((expected.source != null || deletes) && versionNumber != expectedVersionNumber)) {
+            return action + " " + metadata + " returned " + item + ", expected result=" + expected.result + " on "
+                    + current + " with body=" + body;
         }
         group.maxVersionNumber = Math.max(group.maxVersionNumber, versionNumber);
         if (getId().isEmpty()) {
@@ -117,7 +137,8 @@ record ModelWrite(DocumentGroup group, String action, ObjectNode metadata, @Null
 
     private boolean conflictsWith(@Nullable StoredDocument current) {
         if (metadata.has("if_seq_no")) {
-            return current == null || current.seqNo() != metadata.required("if_seq_no").asLong();
+            return current == null
+                    || current.seqNo() != metadata.required("if_seq_no").asLong();
         }
         if (current != null && hasExternalVersion()) {
             long minIncrease = metadata.required("version_type").asText().equals("external") ? 1 : 0;

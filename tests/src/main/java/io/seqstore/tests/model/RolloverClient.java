@@ -1,10 +1,10 @@
 package io.seqstore.tests.model;
 
-import io.seqstore.tests.history.Recorder.Exchange;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.tests.history.Recorder;
+import io.seqstore.tests.history.Recorder.Exchange;
 import io.seqstore.tests.http.JsonClient;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+
 /**
  * A sequential client of a data stream or alias whose lifecycle policy rolls over and deletes within seconds. A search
  * must count each recent bulk exactly, whichever indices it went to and whatever one node's clock says.
@@ -46,10 +47,13 @@ public final class RolloverClient {
         client.put("/_ilm/policy/" + name, """
                 {"policy":{"phases":{"hot":{"actions":{"rollover":{"max_docs":%d}}},
                                      "delete":{"min_age":"%ds","actions":{"delete":{}}}}}}
-                """.formatted(DOCUMENTS_PER_INDEX, DELETE_AGE.toSeconds())).requireSuccess();
+                """.formatted(DOCUMENTS_PER_INDEX, DELETE_AGE.toSeconds()))
+                .requireSuccess();
         ObjectNode template = Json.MAPPER.createObjectNode();
         template.putArray("index_patterns").add(name + "*");
-        ObjectNode settings = template.withObject("/template/settings").put("index.number_of_replicas", replicaCount).put("index.lifecycle.name", name);
+        ObjectNode settings = template.withObject("/template/settings")
+                .put("index.number_of_replicas", replicaCount)
+                .put("index.lifecycle.name", name);
         switch (target) {
             case STREAM -> template.putObject("data_stream");
             case ALIAS -> settings.put("index.lifecycle.rollover_alias", name);
@@ -57,7 +61,9 @@ public final class RolloverClient {
         client.put("/_index_template/" + name, template).requireSuccess();
         switch (target) {
             case STREAM -> client.put("/_data_stream/" + name, null).requireSuccess();
-            case ALIAS -> client.put("/" + name + "-000001", Map.of("aliases", Map.of(name, Map.of("is_write_index", true)))).requireSuccess();
+            case ALIAS ->
+                client.put("/" + name + "-000001", Map.of("aliases", Map.of(name, Map.of("is_write_index", true))))
+                        .requireSuccess();
         }
     }
 
@@ -66,7 +72,9 @@ public final class RolloverClient {
         writeBulk(writer);
         Exchange search = recorder.sendRequest(reader, "POST", "/" + name + "/_search", """
                 {"size":0,"aggs":{"bulks":{"terms":{"field":"bulk","size":10000,"order":{"_key":"desc"}}}}}""");
-        acknowledgedBulksByStartNanos.headMap(search.call().endNanos() - CHECKED_AGE.toNanos()).clear();
+        acknowledgedBulksByStartNanos
+                .headMap(search.call().endNanos() - CHECKED_AGE.toNanos())
+                .clear();
         return recorder.checkResponse(search, "rollover searches", body -> {
             Map<String, Integer> expected = new HashMap<>();
             acknowledgedBulksByStartNanos.values().forEach(bulk -> expected.put("bulk " + bulk, BULK_SIZE));
@@ -85,9 +93,14 @@ public final class RolloverClient {
     /** The bulk's number is the recorder's time in milliseconds, which helps to match a violation with a fault. */
     private void writeBulk(JsonClient client) {
         long bulkNumber = recorder.getTimeNanos() / 1_000_000;
-        Exchange bulk = recorder.sendRequest(client, "POST", "/" + name + "/_bulk?refresh=true",
+        Exchange bulk = recorder.sendRequest(
+                client,
+                "POST",
+                "/" + name + "/_bulk?refresh=true",
                 ("{\"create\":{}}\n{\"bulk\":" + bulkNumber + "}\n").repeat(BULK_SIZE));
-        if (IntStream.range(0, BULK_SIZE).allMatch(itemIndex -> recorder.classifyResponse(bulk.getBulkItem(itemIndex)).isAcknowledged())) {
+        if (IntStream.range(0, BULK_SIZE)
+                .allMatch(itemIndex ->
+                        recorder.classifyResponse(bulk.getBulkItem(itemIndex)).isAcknowledged())) {
             acknowledgedBulksByStartNanos.put(bulk.call().startNanos(), bulkNumber);
         }
     }

@@ -2,15 +2,16 @@ package io.seqstore.tests.model;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.seqstore.tests.history.Recorder.Exchange;
-import io.seqstore.tests.history.StoredDocument;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Recorder;
+import io.seqstore.tests.history.Recorder.Exchange;
+import io.seqstore.tests.history.StoredDocument;
 import io.seqstore.tests.http.JsonClient;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Takes a snapshot, deletes the previous one, restores the new one under another name and searches it. The restored
  * index must answer with the documents of the snapshot or not at all.
@@ -27,7 +28,8 @@ final class SnapshotCheck {
     SnapshotCheck(Recorder recorder, JsonClient client, String repository, String location) {
         this.recorder = recorder;
         repositoryPath = "/_snapshot/" + repository;
-        client.put(repositoryPath, Map.of("type", "fs", "settings", Map.of("location", location))).requireSuccess();
+        client.put(repositoryPath, Map.of("type", "fs", "settings", Map.of("location", location)))
+                .requireSuccess();
     }
 
     boolean runNextStep(JsonClient writer, JsonClient reader, Event.ModelState current) {
@@ -50,7 +52,8 @@ final class SnapshotCheck {
     private boolean takeSnapshot(JsonClient client, Event.ModelState current) {
         pathsToDelete.add(getSnapshotPath());
         snapshotNumber++;
-        Exchange exchange = recorder.sendRequest(client, "PUT", getSnapshotPath() + "?wait_for_completion=true", Map.of("indices", current.index()));
+        Exchange exchange = recorder.sendRequest(
+                client, "PUT", getSnapshotPath() + "?wait_for_completion=true", Map.of("indices", current.index()));
         recorder.recordFailure(exchange);
         if (exchange.body().at("/snapshot/state").asText().equals("SUCCESS")) {
             expected = current;
@@ -60,14 +63,18 @@ final class SnapshotCheck {
 
     private boolean restoreAndSearch(JsonClient writer, JsonClient reader, Event.ModelState snapshot) {
         String restoredIndex = snapshot.index() + "-restored-" + snapshotNumber;
-        Exchange restore = recorder.sendRequest(writer, "POST", getSnapshotPath() + "/_restore?wait_for_completion=true",
+        Exchange restore = recorder.sendRequest(
+                writer,
+                "POST",
+                getSnapshotPath() + "/_restore?wait_for_completion=true",
                 Map.of("rename_pattern", ".+", "rename_replacement", restoredIndex));
         // An earlier attempt may have finished although its response was lost.
         if (!restore.body().at("/error/reason").asText().contains("already exists")) {
             recorder.recordFailure(restore);
         }
         ModelSearch search = ModelSearch.summarizeGroups(snapshot.groups());
-        Exchange exchange = recorder.sendRequest(reader, "POST", "/" + restoredIndex + "/_search?preference=_local", search.formatBody());
+        Exchange exchange = recorder.sendRequest(
+                reader, "POST", "/" + restoredIndex + "/_search?preference=_local", search.formatBody());
         if ((exchange.status() == 404 && restore.status() != 200)
                 || !recorder.checkResponse(exchange, "restores", body -> findDifference(search, snapshot, body))) {
             return false;
@@ -79,10 +86,14 @@ final class SnapshotCheck {
 
     /** A restore assigns new sequence numbers and terms, so both sides are compared without them. */
     private static @Nullable String findDifference(ModelSearch search, Event.ModelState snapshot, JsonNode response) {
-        response.requiredAt("/hits/hits").forEach(hit -> ((ObjectNode) hit).put("_seq_no", 0).put("_primary_term", 0));
-        return search.findDifference(snapshot.documents().stream()
-                .map(document -> new StoredDocument(document.id(), document.routing(), document.versionNumber(), 0, 0, document.source()))
-                .toList(), response);
+        response.requiredAt("/hits/hits")
+                .forEach(hit -> ((ObjectNode) hit).put("_seq_no", 0).put("_primary_term", 0));
+        return search.findDifference(
+                snapshot.documents().stream()
+                        .map(document -> new StoredDocument(
+                                document.id(), document.routing(), document.versionNumber(), 0, 0, document.source()))
+                        .toList(),
+                response);
     }
 
     private String getSnapshotPath() {

@@ -132,7 +132,9 @@ public final class FinalReader {
                 getDocuments(copy, sample.stream().map(Version::id).toList());
         for (int index = 0; index < sample.size(); index++) {
             events.add(new Event.LogGet(
-                    Event.Call.createFinalRead(copy.node()), sample.get(index), Documents.parseGetResult(documents.get(index))));
+                    Event.Call.createFinalRead(copy.node()),
+                    sample.get(index),
+                    Documents.parseGetResult(documents.get(index))));
         }
     }
 
@@ -146,7 +148,13 @@ public final class FinalReader {
             Version result = Documents.parseGetResult(documents.get(index));
             Outcome outcome = result == null ? Outcome.NOT_FOUND : Outcome.FOUND;
             events.add(new Event.RegisterRequest(
-                    Event.Call.createFinalRead(copy.node()), keys.get(index), Action.GET, Version.UNKNOWN, null, outcome, result));
+                    Event.Call.createFinalRead(copy.node()),
+                    keys.get(index),
+                    Action.GET,
+                    Version.UNKNOWN,
+                    null,
+                    outcome,
+                    result));
         }
     }
 
@@ -200,7 +208,8 @@ public final class FinalReader {
             bulks.stream().gather(Gatherers.windowFixed(2_000)).forEach(window -> {
                 JsonNode response =
                         sendRequest("POST", path, Queries.formatLogSearch(window.getFirst(), window.getLast()));
-                events.add(Queries.parseLogSearch(Event.Call.createFinalRead(path), window.getFirst(), window.getLast(), response));
+                events.add(Queries.parseLogSearch(
+                        Event.Call.createFinalRead(path), window.getFirst(), window.getLast(), response));
             });
         }
     }

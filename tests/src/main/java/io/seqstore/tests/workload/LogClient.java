@@ -2,10 +2,10 @@ package io.seqstore.tests.workload;
 
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Outcome;
-import io.seqstore.tests.history.Version;
 import io.seqstore.tests.history.Recorder;
-import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.history.Recorder.Exchange;
+import io.seqstore.tests.history.Version;
+import io.seqstore.tests.http.JsonClient;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.seqstore.tests.workload;
 
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Recorder;
-import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.history.Recorder.Exchange;
+import io.seqstore.tests.http.JsonClient;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;

@@ -3,9 +3,7 @@ package io.seqstore.tests.faults;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
 
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.injection.Fault;
 import io.seqstore.tests.workload.WorkloadOptions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** A flipped byte in a file. The final reads cover every stored operation on every copy. */
 class CorruptionIT {
     private static final String LOG_FILE_TYPE = "wal/.wal";
+    private static final int LOG_SECTOR_BYTES = 512;
 
     @Test
     void restartsUnaidedWithAFlippedByteInEachFileType() throws Exception {
@@ -140,6 +141,10 @@ class CorruptionIT {
             usedLength--;
         }
         int offset = usedLength / 2;
+        if (file.toString().endsWith(".wal")) {
+            // Stamps and padding hold no data, so take the sector's first byte of content.
+            offset = offset / LOG_SECTOR_BYTES * LOG_SECTOR_BYTES + Long.BYTES;
+        }
         scenario.logStep("flip the byte at offset=" + offset + " of " + file);
         try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
             output.seek(offset);

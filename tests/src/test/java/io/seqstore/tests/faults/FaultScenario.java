@@ -202,8 +202,7 @@ final class FaultScenario implements AutoCloseable {
         try {
             for (String action : List.of("_flush", "_forcemerge")) {
                 workload.recordNote(action + " returned "
-                        + client.post("/check-*/" + action)
-                                .text());
+                        + client.post("/check-*/" + action).text());
             }
         } catch (UncheckedIOException exception) {
             workload.recordNote(exception.getMessage());

@@ -4,6 +4,7 @@ import io.seqstore.tests.injection.Fault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+
 /** Overlapping process, network, clock and disk speed faults, none of which destroys synced data. */
 final class RandomFaults {
     private final FaultScenario scenario;
@@ -17,16 +18,16 @@ final class RandomFaults {
 
     /** Injects two to four faults and repairs them. The cluster may still be recovering on return. */
     void runRound() throws Exception {
-                for (int faultCount = 2 + random.nextInt(3); faultCount > 0; faultCount--) {
-                    injectRandomFault();
-                    scenario.runWorkload(random.nextBoolean() ? random.nextInt(200) : random.nextInt(3_500));
-                }
-                repairFaults();
-                if (random.nextBoolean()) {
-                    scenario.waitForWrites();
-                } else {
-                    scenario.runWorkload(random.nextInt(2_000));
-                }
+        for (int faultCount = 2 + random.nextInt(3); faultCount > 0; faultCount--) {
+            injectRandomFault();
+            scenario.runWorkload(random.nextBoolean() ? random.nextInt(200) : random.nextInt(3_500));
+        }
+        repairFaults();
+        if (random.nextBoolean()) {
+            scenario.waitForWrites();
+        } else {
+            scenario.runWorkload(random.nextInt(2_000));
+        }
     }
 
     private void injectRandomFault() throws Exception {

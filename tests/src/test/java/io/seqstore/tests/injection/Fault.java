@@ -18,7 +18,7 @@ public sealed interface Fault {
     /** The next fsync of a matching file fails and discards the file's unsynced writes, as Linux does. */
     record FailedFsync(String pathPattern) implements Fault {}
 
-    /** The process halts and loses a random suffix of each file's unsynced writes. */
+    /** The process halts and loses each file's unsynced writes: all, a random suffix, or random blocks. */
     record PowerLoss() implements Fault {}
 
     /** A power loss when the named fault point is reached. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,12 +110,41 @@ final class FaultyDisk extends FileChannelHook {
                     .logTrigger(
                             "power loss, " + subject + ", with unsynced writes in " + writesByPath.size() + " files");
             for (String path : List.copyOf(writesByPath.keySet())) {
-                undoWrites(path, ThreadLocalRandom.current().nextInt(3) == 0);
+                switch (ThreadLocalRandom.current().nextInt(4)) {
+                    case 0 -> undoRandomBlocks(path);
+                    case 1 -> undoWrites(path, true);
+                    default -> undoWrites(path, false);
+                }
             }
         } catch (IOException exception) {
             System.out.println("cannot undo unsynced writes: " + exception);
         } finally {
             Runtime.getRuntime().halt(137);
+        }
+    }
+
+    /** The page cache writes blocks back in any order, so any subset of them can be lost. */
+    private synchronized void undoRandomBlocks(String path) throws IOException {
+        List<UnsyncedWrite> writes = writesByPath.remove(path);
+        if (!new File(path).isFile()) {
+            return;
+        }
+        Map<Long, Boolean> lostByBlock = new HashMap<>();
+        try (RandomAccessFile file = new RandomAccessFile(path, "rw")) {
+            for (UnsyncedWrite write : writes.reversed()) {
+                byte[] oldBytes = Arrays.copyOf(write.oldBytes, (int) write.length);
+                long endPosition = Math.min(write.position + write.length, file.length());
+                for (long position = write.position; position < endPosition; ) {
+                    long block = position / BLOCK_SIZE;
+                    int length = (int) (Math.min((block + 1) * BLOCK_SIZE, endPosition) - position);
+                    if (lostByBlock.computeIfAbsent(
+                            block, _ -> ThreadLocalRandom.current().nextBoolean())) {
+                        file.seek(position);
+                        file.write(oldBytes, (int) (position - write.position), length);
+                    }
+                    position += length;
+                }
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.seqstore.tests.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.tests.history.StoredDocument;
@@ -7,7 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The model accepts a correct response, and reports each part of it that is changed. */
 class ModelTest {
     private static final String SOURCE = """
@@ -30,7 +32,8 @@ class ModelTest {
     void detectsAWrongSearchResponse(String correctText, String wrongText, String expectedKey) throws IOException {
         ModelSearch search = ModelSearch.summarizeGroups(List.of(1L));
         List<StoredDocument> documents = List.of(createDocument());
-        assertThat(search.findDifference(documents, parseObject(SEARCH_RESPONSE))).isNull();
+        assertThat(search.findDifference(documents, parseObject(SEARCH_RESPONSE)))
+                .isNull();
         assertThat(search.findDifference(documents, parseObject(SEARCH_RESPONSE.replace(correctText, wrongText))))
                 .contains(expectedKey + ": expected=");
     }
@@ -45,15 +48,19 @@ class ModelTest {
             update | {}                                            | {"doc":{"value":8}} | updated | 3
             delete | {"if_seq_no":3,"if_primary_term":4}           |                     | deleted | 3
             """)
-    void detectsAWrongWriteResult(String action, String options, String body, String result, Long versionNumber) throws IOException {
+    void detectsAWrongWriteResult(String action, String options, String body, String result, Long versionNumber)
+            throws IOException {
         DocumentGroup group = new DocumentGroup(1);
         group.liveDocuments.put("a", createDocument());
-        ModelWrite write = new ModelWrite(group, action, parseObject(options).put("_id", "a"), body == null ? null : parseObject(body));
-        ObjectNode item = parseObject("{" + METADATA + "}").put("result", result).put("_version", versionNumber);
+        ModelWrite write = new ModelWrite(
+                group, action, parseObject(options).put("_id", "a"), body == null ? null : parseObject(body));
+        ObjectNode item =
+                parseObject("{" + METADATA + "}").put("result", result).put("_version", versionNumber);
 
         assertThat(write.applyResult(item.deepCopy().put("result", "created"))).isNotNull();
         if (versionNumber != null) {
-            assertThat(write.applyResult(item.deepCopy().put("_version", versionNumber + 1))).isNotNull();
+            assertThat(write.applyResult(item.deepCopy().put("_version", versionNumber + 1)))
+                    .isNotNull();
         }
         assertThat(write.applyResult(item)).isNull();
     }

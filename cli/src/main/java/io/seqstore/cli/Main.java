@@ -30,7 +30,8 @@ import picocli.CommandLine.Command;
             StatusCommand.class,
             SafeToStopCommand.class,
             DrainCommand.class,
-            PromoteStaleCommand.class
+            PromoteStaleCommand.class,
+            SalvageCommand.class
         })
 public final class Main {
     private Main() {}

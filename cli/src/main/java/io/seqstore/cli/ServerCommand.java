@@ -1,7 +1,6 @@
 package io.seqstore.cli;
 
 import io.seqstore.common.settings.Settings;
-import io.seqstore.rest.Server;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,11 +26,10 @@ final class ServerCommand implements Callable<Integer> {
         Map<String, String> values =
                 configurationFile == null ? new HashMap<>() : ConfigurationFile.readSettings(configurationFile);
         values.putAll(overrides);
-        Server server = Server.start(new Settings(values));
-        Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+        ServerSupervisor supervisor = new ServerSupervisor(new Settings(values));
+        Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopServer, "shutdown"));
         // A healthy process ends through a signal, which runs the hook.
-        System.err.println(
-                "the node cannot continue: " + server.getFatalFailure().get());
+        System.err.println("the node cannot continue: " + supervisor.superviseServer());
         return 1;
     }
 }

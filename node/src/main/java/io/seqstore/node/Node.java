@@ -179,6 +179,10 @@ public final class Node implements AutoCloseable {
         return controller.getMetadata();
     }
 
+    public NodeStorage getStorage() {
+        return shards.getStorage();
+    }
+
     public LocalCopies getLocalCopies() {
         return shards.getLocalCopies();
     }

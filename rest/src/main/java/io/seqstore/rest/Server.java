@@ -36,6 +36,7 @@ import io.seqstore.rest.search.SearchEndpoints;
 import io.seqstore.rest.security.NodeSecurity;
 import io.seqstore.rest.security.SecurityEndpoints;
 import io.seqstore.rest.snapshot.SnapshotEndpoints;
+import io.seqstore.storage.NodeStorage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -156,6 +157,10 @@ public final class Server implements AutoCloseable {
                                     "master_not_discovered_exception",
                                     "node [" + node.getName() + "] has not joined its cluster");
                         });
+    }
+
+    public NodeStorage getStorage() {
+        return node.getStorage();
     }
 
     public Endpoint getHttpEndpoint() {

@@ -101,6 +101,9 @@ final class CopyCompactor {
     }
 
     void compact(long nowMillis) throws IOException {
+        if (history.getObsoleteOperationCount() > 0 && !hasSpaceForCompaction()) {
+            throw new IOException("the disk lacks the free space to compact " + directory.path());
+        }
         runExclusively(() -> guard.runMutation(() -> runCompaction(nowMillis)));
     }
 
@@ -135,10 +138,15 @@ final class CopyCompactor {
                 Compaction.findDroppable(files, scannedSeqNo + 1, limitSeqNo, seqNo -> droppableCount++);
                 scannedSeqNo = limitSeqNo;
             }
-            if (droppableCount >= threshold && limitSeqNo == scannedSeqNo) {
+            if (droppableCount >= threshold && limitSeqNo == scannedSeqNo && hasSpaceForCompaction()) {
                 runCompaction(nowMillis);
             }
         });
+    }
+
+    /** The output can be nearly as large as the input, and a full disk would fail the log of every copy. */
+    private boolean hasSpaceForCompaction() throws IOException {
+        return directory.disk().getUsableBytes(directory.path()) >= history.getSizeBytes() + context.config.walBytes();
     }
 
     private void runCompaction(long nowMillis) throws IOException {

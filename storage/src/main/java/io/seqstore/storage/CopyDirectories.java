@@ -28,6 +28,7 @@ final class CopyDirectories {
     private static final Pattern DIRECTORY_NAME = Pattern.compile("(-?\\d+)-(\\d+)");
     private static final String CORRUPT_MARKER = "corrupt";
     private static final String DELETED_MARKER = "deleted";
+    private static final int PROBE_BYTES = 1 << 16;
 
     private final Disk disk;
     private final Path root;
@@ -106,6 +107,19 @@ final class CopyDirectories {
         if (disk.exists(path)) {
             disk.deleteRecursively(path);
             disk.syncDirectory(root);
+        }
+    }
+
+    /** Returns whether the disk has {@code requiredBytes} of free space, and writes and syncs a new file. */
+    boolean probeDisk(long requiredBytes) {
+        Path path = root.resolve("probe");
+        try {
+            disk.writeAtomically(path, new byte[PROBE_BYTES]);
+            disk.deleteRecursively(path);
+            return disk.getUsableBytes(root) >= requiredBytes;
+        } catch (IOException e) {
+            LOGGER.debug("cannot write {}", path, e);
+            return false;
         }
     }
 

@@ -54,7 +54,12 @@ final class CopyGuard {
         return !closed && failure == null;
     }
 
-    /** Returns whether recovery will omit the copy, which therefore needs no log records. */
+    boolean hasIoFailure() {
+        StoreException cause = failure;
+        return cause != null && !(cause instanceof CorruptDataException) && cause.getCause() instanceof IOException;
+    }
+
+    /** Returns whether recovery will omit the copy. */
     boolean isMarkedCorrupt() {
         return markedCorrupt;
     }

@@ -142,6 +142,16 @@ final class CopyLog {
         }
     }
 
+    /** Applies only the operations and the voids of {@code record}, to {@code target}. */
+    static void replayOperations(WalRecord record, BatchTail target) {
+        WireReader reader = record.openPayload();
+        if (record.type() == BATCH_RECORD) {
+            target.addBatch(Batch.readFrom(reader));
+        } else if (record.type() == VOID_RECORD) {
+            target.removeRange(reader.readLong(), reader.readLong());
+        }
+    }
+
     synchronized FlushPoint beginFlush() {
         nextPinnedPosition = NO_POSITION;
         return new FlushPoint(

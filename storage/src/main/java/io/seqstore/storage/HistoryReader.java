@@ -67,17 +67,14 @@ final class HistoryReader implements History {
                 if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
                     batch = history.findCeilingBatch(seqNo);
                 }
-                operations.add(batch == null ? null : extractOperation(batch, seqNo, reader));
+                int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
+                operations.add(batch == null || index < 0 ? null : extractOperation(batch, index, reader));
             }
             return operations;
         });
     }
 
-    private static @Nullable StoredOperation extractOperation(Batch batch, long seqNo, SourceReader reader) {
-        int index = batch.findOperationIndex(seqNo);
-        if (index < 0) {
-            return null;
-        }
+    static StoredOperation extractOperation(Batch batch, int index, SourceReader reader) {
         byte[] source = batch.getType(index) == OperationType.DELETE
                 ? NO_SOURCE
                 : reader.seek(batch, index).toByteArray();

@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * a simulator calls {@link #commitLog} and the maintenance methods. Thread-safe.
  */
 public final class NodeStorage implements CopyStorage, Closeable {
+    public static final String COPIES_DIRECTORY = "copies";
+    static final String WAL_DIRECTORY = "wal";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
 
     final StorageContext context;
@@ -45,9 +48,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
 
     /** Creates or recovers the storage in {@code directory}, which the caller has locked. It appends nothing. */
     public static NodeStorage open(Disk disk, Path directory, StorageConfig config) throws IOException {
-        CopyDirectories directories = new CopyDirectories(disk, directory.resolve("copies"));
+        CopyDirectories directories = new CopyDirectories(disk, directory.resolve(COPIES_DIRECTORY));
         StorageContext context = new StorageContext(
-                config, StorageRecovery.openLog(disk, directory.resolve("wal"), config, directories));
+                config, StorageRecovery.openLog(disk, directory.resolve(WAL_DIRECTORY), config, directories));
         disk.syncDirectory(directory);
         return new NodeStorage(context, directories, StorageRecovery.recoverCopies(context, directories));
     }
@@ -92,6 +95,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
         // The copy pins the log until its deletion is durable.
         directories.deleteDirectory(directories.resolveDirectory(shardId));
         copies.remove(shardId);
+        context.unrecoveredRanges.remove(shardId);
     }
 
     /** Writes and syncs everything appended so far, and returns the durable position. A failure is permanent. */
@@ -112,6 +116,16 @@ public final class NodeStorage implements CopyStorage, Closeable {
 
     public long getAppendedPosition() {
         return context.wal.getAppendedPosition();
+    }
+
+    /** Returns whether the log or an intact copy is unusable until the storage is opened again. */
+    public boolean hasIoFailure() {
+        return context.threadFailed.get() || copies.values().stream().anyMatch(copy -> copy.guard.hasIoFailure());
+    }
+
+    /** Returns whether the disk syncs a new file, and has the free space to replay the log and then fill it again. */
+    public boolean probeDisk() {
+        return directories.probeDisk(2 * context.config.walBytes());
     }
 
     public StorageStatistics getStatistics() {
@@ -199,12 +213,12 @@ public final class NodeStorage implements CopyStorage, Closeable {
     private void trimLog() throws IOException {
         // Read first: a copy that pins the log after the loop has passed it appends beyond this position.
         long position = getDurablePosition();
-        List<RecordRange> retainedRanges = new ArrayList<>();
+        List<RecordRange> retainedRanges = new ArrayList<>(context.unrecoveredRanges.values());
         for (StoredCopy copy : copies.values()) {
             if (copy.guard.isUsable()) {
                 position = Math.min(position, copy.log.getPinnedPosition());
-            } else if (!copy.guard.isMarkedCorrupt()) {
-                // It cannot flush, yet the next start must recover it: it may be the last in-sync copy.
+            } else {
+                // It cannot flush, yet a restart or a salvage needs its records: it may be the last in-sync copy.
                 retainedRanges.add(copy.log.getUnflushedRange());
             }
         }
@@ -219,6 +233,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
             commitLog();
             flushAll();
         } finally {
+            copies.values().forEach(copy -> copy.guard.markClosed());
             for (StoredCopy copy : copies.values()) {
                 copy.close();
             }

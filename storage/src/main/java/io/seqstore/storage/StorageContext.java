@@ -2,7 +2,11 @@ package io.seqstore.storage;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.history.OperationCache;
+import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WriteAheadLog;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -16,6 +20,11 @@ final class StorageContext {
     final LongAdder flushCount = new LongAdder();
     final LongAdder compactionCount = new LongAdder();
     final LongAdder scrubbedBytes = new LongAdder();
+    final AtomicBoolean threadFailed = new AtomicBoolean();
+
+    /** The log records of the copies that recovery found corrupt, which are kept for {@link CopySalvage}. */
+    final Map<ShardId, RecordRange> unrecoveredRanges = new ConcurrentSkipListMap<>();
+
     volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
 
     /** The position of the oldest unflushed record of any usable copy, as of the last flush check. */

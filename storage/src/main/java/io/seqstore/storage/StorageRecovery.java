@@ -7,14 +7,15 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WalRecord;
 import io.seqstore.storage.wal.WalVisitor;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class StorageRecovery implements WalVisitor {
     private final Map<ShardId, StoredCopy> copies = new TreeMap<>();
     private final Map<ShardId, Long> manifestPositions = new TreeMap<>();
+    private final Map<ShardId, RecordRange> recordRanges = new TreeMap<>();
     private final StorageContext context;
+    private final List<ShardId> shardIds;
 
-    private StorageRecovery(StorageContext context) {
+    private StorageRecovery(StorageContext context, List<ShardId> shardIds) {
+        this.shardIds = shardIds;
         this.context = context;
     }
 
@@ -46,8 +50,8 @@ final class StorageRecovery implements WalVisitor {
     /** Returns the intact copies. Corrupt ones are durably marked; any other failure is thrown. */
     static Map<ShardId, StoredCopy> recoverCopies(StorageContext context, CopyDirectories directories)
             throws IOException {
-        StorageRecovery recovery = new StorageRecovery(context);
-        for (ShardId shardId : directories.listShards()) {
+        StorageRecovery recovery = new StorageRecovery(context, directories.listShards());
+        for (ShardId shardId : recovery.shardIds) {
             CopyDirectory directory = directories.resolveDirectory(shardId);
             Manifest manifest = directories.recoverDirectory(directory);
             if (manifest != null) {
@@ -58,6 +62,13 @@ final class StorageRecovery implements WalVisitor {
         context.wal.recover(
                 recovery, recovery.manifestPositions.values().stream().reduce(0L, Math::max));
         recovery.copies.values().forEach(StoredCopy::retainStagedFiles);
+        for (ShardId shardId : directories.listShards()) {
+            RecordRange range = recovery.recordRanges.get(shardId);
+            if (range != null && !recovery.copies.containsKey(shardId)) {
+                long endPosition = Math.min(range.endPosition(), context.wal.getDurablePosition());
+                context.unrecoveredRanges.put(shardId, new RecordRange(shardId, range.startPosition(), endPosition));
+            }
+        }
         return recovery.copies;
     }
 
@@ -73,7 +84,7 @@ final class StorageRecovery implements WalVisitor {
 
     @Override
     public void onCorruption(@Nullable ShardId shardId, long endPosition, String reason) throws IOException {
-        for (ShardId affectedShardId : shardId == null ? manifestPositions.keySet() : Set.of(shardId)) {
+        for (ShardId affectedShardId : shardId == null ? shardIds : List.of(shardId)) {
             applyIfUnflushed(affectedShardId, endPosition, copy -> {
                 throw new CorruptDataException(reason);
             });
@@ -81,6 +92,10 @@ final class StorageRecovery implements WalVisitor {
     }
 
     private void applyIfUnflushed(ShardId shardId, long endPosition, Consumer<StoredCopy> action) throws IOException {
+        recordRanges.merge(
+                shardId,
+                new RecordRange(shardId, endPosition - 1, endPosition),
+                (earlier, later) -> new RecordRange(shardId, earlier.startPosition(), endPosition));
         StoredCopy copy = copies.get(shardId);
         if (copy == null || endPosition <= requireNonNull(manifestPositions.get(shardId))) {
             return;

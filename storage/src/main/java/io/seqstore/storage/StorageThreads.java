@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,7 +37,6 @@ public final class StorageThreads implements AutoCloseable {
     private final NodeStorage storage;
     private final StorageContext context;
     private final Consumer<Exception> logFailureListener;
-    private final AtomicBoolean failureReported = new AtomicBoolean();
     private final List<Thread> threads = new ArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile LongConsumer syncListener = durationNanos -> {};
@@ -54,7 +52,7 @@ public final class StorageThreads implements AutoCloseable {
      * Starts the threads, on which the listeners run and must not block.
      *
      * @param durableListener receives each new durable position
-     * @param logFailureListener called at most once; the storage is then unusable until the process restarts
+     * @param logFailureListener called at most once; the storage is then unusable until it is opened again
      */
     public static StorageThreads start(
             NodeStorage storage,
@@ -152,7 +150,7 @@ public final class StorageThreads implements AutoCloseable {
                     iteration.run();
                 }
             } catch (IOException | RuntimeException | Error e) {
-                if (failureReported.compareAndSet(false, true)) {
+                if (context.threadFailed.compareAndSet(false, true)) {
                     LOGGER.error("storage stopped", e);
                     logFailureListener.accept(e instanceof Exception exception ? exception : new IOException(e));
                 }

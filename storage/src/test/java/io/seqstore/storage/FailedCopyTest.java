@@ -47,6 +47,33 @@ class FailedCopyTest {
     }
 
     @Test
+    void reportsIoFailureUntilFailedCopyIsDeleted() throws IOException {
+        TestStorage test = createStorageWithFailedCopy();
+        assertThat(test.storage.hasIoFailure()).isTrue();
+        assertThat(test.storage.probeDisk()).isTrue();
+        test.disk.setUsableBytes(WAL_BYTES);
+        assertThat(test.storage.probeDisk()).isFalse();
+
+        test.storage.deleteCopy(FAILED_SHARD_ID);
+        var _ = test.copy.guard.failCopy(new CorruptDataException("injected"));
+        assertThat(test.storage.hasIoFailure()).isFalse();
+    }
+
+    @Test
+    void compactionWaitsForFreeSpace() throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(100);
+        test.disk.setUsableBytes(WAL_BYTES);
+        assertThatThrownBy(test::compactThroughCheckpoint).hasMessageContaining("free space");
+        test.storage.runMaintenance(0);
+        assertThat(test.storage.getStatistics().compactionCount()).isZero();
+
+        test.disk.setUsableBytes(Long.MAX_VALUE);
+        test.storage.runMaintenance(0);
+        assertThat(test.storage.getStatistics().compactionCount()).isOne();
+    }
+
+    @Test
     void lossOfRetainedLogFileMarksOnlyFailedCopyAsCorrupt() throws IOException {
         TestStorage test = createStorageWithFailedCopy();
         test.disk.deleteRecursively(test.findFiles(".wal").getFirst());

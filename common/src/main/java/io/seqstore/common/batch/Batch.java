@@ -96,6 +96,15 @@ public final class Batch {
         return LittleEndian.getInt(buffer, offset + METADATA_LENGTH_OFFSET);
     }
 
+    /** Returns whether a whole batch can start at {@code offset}, without computing a checksum. */
+    public static boolean hasPlausiblePrefix(byte[] buffer, int offset) {
+        return buffer.length - offset >= PREFIX_BYTES
+                && buffer[offset + FORMAT_VERSION_OFFSET] == FORMAT_VERSION
+                && peekMetadataLength(buffer, offset) >= PREFIX_BYTES
+                && peekMetadataLength(buffer, offset) <= peekEncodedLength(buffer, offset)
+                && peekEncodedLength(buffer, offset) <= buffer.length - offset;
+    }
+
     private static int verifyMetadata(byte[] buffer, int offset, int length) {
         int metadataLength = length < PREFIX_BYTES ? -1 : peekMetadataLength(buffer, offset);
         if (metadataLength < PREFIX_BYTES || metadataLength > length) {

@@ -128,6 +128,9 @@ final class BulkParser {
             if (first == null) {
                 return null;
             }
+            if (first == JsonToken.START_ARRAY) {
+                throw createMalformedLineError("found a JSON array; send one object per line");
+            }
             String actionName = first == JsonToken.START_OBJECT ? parser.nextFieldName() : null;
             WriteAction action = actionName == null ? null : ACTIONS.get(actionName);
             if (action == null || parser.nextToken() != JsonToken.START_OBJECT) {

@@ -33,6 +33,9 @@ public interface Disk {
 
     void syncDirectory(Path directory) throws IOException;
 
+    /** Returns the free space of the file system that holds {@code directory}. */
+    long getUsableBytes(Path directory) throws IOException;
+
     /** Durably creates {@code directory} and its missing parents. */
     default void createDirectories(Path directory) throws IOException {
         if (!exists(directory)) {

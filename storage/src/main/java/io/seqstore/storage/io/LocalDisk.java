@@ -77,6 +77,11 @@ public final class LocalDisk implements Disk {
         }
     }
 
+    @Override
+    public long getUsableBytes(Path directory) throws IOException {
+        return Files.getFileStore(directory).getUsableSpace();
+    }
+
     private record ChannelFile(Path path, FileChannel channel) implements DiskFile {
         @Override
         public void write(long offset, ByteBuffer source) throws IOException {

@@ -33,6 +33,16 @@ public final class MemoryDisk implements Disk {
     private final Map<Path, MemoryInode> durableEntries = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private volatile FaultHook faultHook = (operation, path) -> {};
+    private volatile long usableBytes = Long.MAX_VALUE;
+
+    public void setUsableBytes(long usableBytes) {
+        this.usableBytes = usableBytes;
+    }
+
+    @Override
+    public long getUsableBytes(Path directory) {
+        return usableBytes;
+    }
 
     public void setFaultHook(FaultHook faultHook) {
         this.faultHook = faultHook;

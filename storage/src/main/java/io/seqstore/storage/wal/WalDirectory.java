@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The set of log files. A file is named by the position at which the previous one ends. Obsolete files are recycled, because an
@@ -30,13 +31,14 @@ final class WalDirectory {
     private volatile long firstPosition;
     private volatile List<RetainedFile> retainedFiles = List.of();
 
-    WalDirectory(Disk disk, Path directory, WalFormat newFormat) throws IOException {
+    /** Creates the log in {@code newFormat} if it is absent, unless that is null. */
+    WalDirectory(Disk disk, Path directory, @Nullable WalFormat newFormat) throws IOException {
         this.disk = disk;
         this.directory = directory;
         disk.createDirectories(directory);
         List<Long> files = WalFormat.listFiles(disk, directory);
         Path controlPath = directory.resolve(CONTROL_FILE_NAME);
-        if (files.isEmpty() && !disk.exists(controlPath)) {
+        if (newFormat != null && files.isEmpty() && !disk.exists(controlPath)) {
             format = newFormat;
             writeControlFile(0, List.of());
         } else {
@@ -106,8 +108,11 @@ final class WalDirectory {
     /** See {@link WriteAheadLog#trimTo}. One thread at a time calls it. */
     void trimFiles(long position, List<RecordRange> retainedRanges) throws IOException {
         Long newFirstPosition = liveFiles.floor(position);
-        if (newFirstPosition != null && newFirstPosition > firstPosition) {
-            List<RetainedFile> newRetainedFiles = selectRetainedFiles(newFirstPosition, retainedRanges);
+        if (newFirstPosition == null || newFirstPosition < firstPosition) {
+            return;
+        }
+        List<RetainedFile> newRetainedFiles = selectRetainedFiles(newFirstPosition, retainedRanges);
+        if (newFirstPosition > firstPosition || newRetainedFiles.size() < retainedFiles.size()) {
             writeControlFile(newFirstPosition, newRetainedFiles);
             retainedFiles = newRetainedFiles;
             firstPosition = newFirstPosition;

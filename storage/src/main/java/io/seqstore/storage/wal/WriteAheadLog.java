@@ -91,6 +91,11 @@ public final class WriteAheadLog implements Closeable {
         durablePosition = endPosition;
     }
 
+    /** Replays the log of a stopped node, as {@link #recover} does. */
+    public static void replayExistingLog(Disk disk, Path path, WalVisitor visitor) throws IOException {
+        new WalDirectory(disk, path, null).replayFiles(visitor);
+    }
+
     /** Sets a non-blocking action that runs when the first record of a group is appended. */
     public void setAppendListener(Runnable appendListener) {
         this.appendListener = appendListener;

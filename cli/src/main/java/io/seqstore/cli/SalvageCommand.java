@@ -1,0 +1,106 @@
+package io.seqstore.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.client.RestClient;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.storage.CopySalvage;
+import io.seqstore.storage.NodeStorage;
+import io.seqstore.storage.StoredOperation;
+import io.seqstore.storage.io.DirectoryLock;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.LocalDisk;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "salvage",
+        description =
+                "Export the intact operations of a corrupt shard copy as _bulk request bodies. Stop its node first.")
+final class SalvageCommand implements Callable<Integer> {
+    private static final int MAX_FILE_BYTES = 4 << 20;
+    private static final int MAX_FILE_OPERATIONS = 10_000;
+
+    @Parameters(paramLabel = "COPY_DIR", description = "The directory of the copy, in path.data/copies.")
+    Path copyDirectory = Path.of("");
+
+    @Option(names = "--output-dir", required = true, paramLabel = "DIR", description = "A new directory.")
+    Path outputDirectory = Path.of("");
+
+    private final Disk disk = new LocalDisk();
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private int fileCount;
+    private long operationCount;
+    private long damageCount;
+
+    @Override
+    public Integer call() throws IOException {
+        Path copyPath = copyDirectory.toRealPath();
+        Path dataDirectory = copyPath.resolve("../..").normalize();
+        if (!dataDirectory.resolve(NodeStorage.COPIES_DIRECTORY).equals(copyPath.getParent())) {
+            throw new IllegalArgumentException("COPY_DIR=" + copyDirectory + " is not a directory in path.data/copies");
+        }
+        if (disk.exists(outputDirectory)) {
+            throw new IllegalArgumentException("--output-dir=" + outputDirectory + " already exists");
+        }
+        try (var _ = DirectoryLock.acquire(dataDirectory)) {
+            disk.createDirectories(outputDirectory);
+            CopySalvage.readOperations(
+                    disk, dataDirectory, copyPath.getFileName().toString(), this::exportOperation, this::reportDamage);
+            writeFile();
+        }
+        System.out.printf(
+                "wrote %d operations to %d files in %s, and reported %d damaged parts%n",
+                operationCount, fileCount, outputDirectory, damageCount);
+        return 0;
+    }
+
+    private void exportOperation(StoredOperation stored) {
+        Operation operation = stored.operation();
+        boolean delete = operation.type() == OperationType.DELETE;
+        ObjectNode action = RestClient.MAPPER.createObjectNode();
+        ObjectNode parameters = action.putObject(delete ? "delete" : "index").put("_id", operation.getId());
+        if (operation.routing() != null) {
+            parameters.put("routing", operation.routing());
+        }
+        try {
+            if (operationCount % MAX_FILE_OPERATIONS == 0 || body.size() + stored.source().length > MAX_FILE_BYTES) {
+                writeFile();
+            }
+            appendLine(RestClient.MAPPER.writeValueAsBytes(action));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (!delete) {
+            appendLine(stored.source());
+        }
+        operationCount++;
+    }
+
+    /** A line feed in valid JSON is whitespace, so a space can replace it. */
+    private void appendLine(byte[] json) {
+        for (int index = 0; index < json.length; index++) {
+            json[index] = json[index] == '\n' ? (byte) ' ' : json[index];
+        }
+        body.writeBytes(json);
+        body.write('\n');
+    }
+
+    private void writeFile() throws IOException {
+        if (body.size() > 0) {
+            disk.writeAtomically(outputDirectory.resolve("%08d.ndjson".formatted(fileCount++)), body.toByteArray());
+            body.reset();
+        }
+    }
+
+    private void reportDamage(String description) {
+        damageCount++;
+        System.err.println(description);
+    }
+}

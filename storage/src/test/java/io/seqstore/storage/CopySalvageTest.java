@@ -1,0 +1,105 @@
+package io.seqstore.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.storage.io.MemoryDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CopySalvageTest {
+    private final TestStorage test = new TestStorage(1);
+    private final List<String> damageReports = new ArrayList<>();
+    private final List<String> expectedOperations;
+
+    /** Leaves some operations in segments, and the others only in the log. */
+    CopySalvageTest() throws IOException {
+        for (int flushCount = 0; flushCount < 10; flushCount++) {
+            test.writeStableBatches(3);
+            test.storage.flushAll();
+        }
+        test.writeStableBatches(5);
+        expectedOperations = LongStream.rangeClosed(0, test.model.checkpoint)
+                .mapToObj(seqNo -> formatOperation(test.copy.getHistory().readOperation(seqNo)))
+                .toList();
+    }
+
+    @Test
+    void logRetainsRecordsOfCorruptCopyUntilItIsDeleted() throws IOException {
+        var _ = test.copy.guard.failCopy(new CorruptDataException("injected"));
+        for (int restart = 0; restart < 3; restart++) {
+            StoredCopy otherCopy = test.storage.createCopy(new ShardId(1, 1), CopyModel.createEmptyState());
+            new CopyModel().writeStableBatches(test.storage, otherCopy, 50, test.random);
+            test.storage.flushAll();
+            test.restartAfterPowerLoss();
+        }
+        assertThat(salvageOperations()).isEqualTo(expectedOperations);
+        assertThat(damageReports).isEmpty();
+
+        test.storage.deleteCopy(TestStorage.SHARD_ID);
+        test.storage.flushAll();
+        assertThat(test.findFiles(".wal")).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".idx", ".ids", "manifest"})
+    void needsOnlySegmentsAndLog(String missingSuffix) throws IOException {
+        for (Path path : test.findFiles(missingSuffix)) {
+            test.disk.deleteRecursively(path);
+            test.disk.syncDirectory(path.getParent());
+        }
+        assertThat(salvageOperations()).isEqualTo(expectedOperations);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".seg", ".wal"})
+    void flippedByteLosesAtMostOneBatchAndIsReported(String suffix) throws IOException {
+        int maxBatchSize = test.copy.readBatches(0, test.model.checkpoint, Integer.MAX_VALUE).stream()
+                .mapToInt(Batch::getOperationCount)
+                .max()
+                .orElseThrow();
+        Path path = test.findFiles(suffix).getFirst();
+        int lossCount = 0;
+        for (long offset = 0; offset < test.disk.openForRead(path).getSize(); offset += 3) {
+            test.disk.corruptByte(path, offset);
+            List<String> operations = salvageOperations();
+            test.disk.corruptByte(path, offset);
+
+            assertThat(expectedOperations).as("offset=%d", offset).containsSubsequence(operations);
+            assertThat(operations)
+                    .as("offset=%d", offset)
+                    .hasSizeGreaterThanOrEqualTo(expectedOperations.size() - maxBatchSize);
+            if (operations.size() < expectedOperations.size()) {
+                assertThat(damageReports).as("offset=%d", offset).isNotEmpty();
+                lossCount++;
+            }
+        }
+        assertThat(lossCount).isPositive();
+    }
+
+    private List<String> salvageOperations() throws IOException {
+        List<String> operations = new ArrayList<>();
+        damageReports.clear();
+        MemoryDisk disk = test.disk.copyAfterPowerLoss(test.random);
+        CopySalvage.readOperations(
+                disk,
+                TestStorage.ROOT,
+                "1-0",
+                operation -> operations.add(formatOperation(operation)),
+                damageReports::add);
+        return operations;
+    }
+
+    private static String formatOperation(StoredOperation stored) {
+        return stored.operation() + new String(stored.source(), UTF_8);
+    }
+}

@@ -1,0 +1,107 @@
+package io.seqstore.tests.cli;
+
+import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.tests.cli.CommandResult.runSeqstore;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Follows the documented procedure for a corrupt last copy. */
+class SalvageIT {
+    private static final int DOCUMENT_COUNT = 2_000;
+
+    /** A block holds at most 90 documents with a value of this many UUIDs. */
+    private static final int VALUE_REPEAT_COUNT = 10;
+
+    @Test
+    void recoversEveryDocumentOutsideTheCorruptBlock() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            JsonClient client = cluster.getClient();
+            Map<String, String> expectedValues = new HashMap<>();
+            StringBuilder bulk = new StringBuilder();
+            for (int index = 0; index < DOCUMENT_COUNT; index++) {
+                String value = UUID.randomUUID().toString().repeat(VALUE_REPEAT_COUNT);
+                expectedValues.put("key-" + index, value);
+                bulk.append("{\"index\":{\"_id\":\"key-%d\"}}\n{\"value\":\"%s\"}\n".formatted(index, value));
+            }
+            client.post("/logs/_bulk", bulk.toString()).requireSuccess();
+            client.post("/logs/_flush").requireSuccess();
+            // These operations are only in the write-ahead log.
+            client.put("/logs/_doc/key-0?routing=a", "{\n\"value\": \"second version\"\n}")
+                    .requireSuccess();
+            expectedValues.put("key-0", "second version");
+            client.delete("/logs/_doc/key-1").requireSuccess();
+            expectedValues.remove("key-1");
+
+            Path copyDirectory = listFiles(
+                            cluster.getNode("node-1").getDataDirectory().resolve("copies"))
+                    .getFirst();
+            Path outputDirectory = cluster.getDirectory().resolve("salvaged");
+            String[] salvageArguments = {"salvage", copyDirectory.toString(), "--output-dir=" + outputDirectory};
+            assertThat(runSeqstore(salvageArguments).requireStatus(1)).contains("in use");
+            byte[] segment = Files.readAllBytes(copyDirectory.resolve("0.seg"));
+            segment[segment.length * 3 / 4] ^= 1;
+            Files.write(copyDirectory.resolve("0.seg"), segment);
+            waitUntil("the corruption is detected", () -> {
+                client.post("/logs/_verify");
+                return Files.exists(copyDirectory.resolve("corrupt"));
+            });
+
+            cluster.stopNodes("node-1");
+            List<String> lostIds = Pattern.compile("lost _id=([^,]+)")
+                    .matcher(runSeqstore(salvageArguments).requireStatus(0))
+                    .results()
+                    .map(match -> match.group(1))
+                    .toList();
+            assertThat(lostIds).hasSizeBetween(1, 90);
+            lostIds.forEach(expectedValues::remove);
+            cluster.launchNodes("node-1");
+            waitUntil("the node has joined", () -> client.get("/_health/ready").status() == 200);
+            runSeqstore(
+                            "promote-stale",
+                            "--url=" + client.getBaseUrl(),
+                            "--index=logs",
+                            "--shard=0",
+                            "--node=node-1",
+                            "--accept-data-loss")
+                    .requireStatus(0);
+            for (Path file : listFiles(outputDirectory)) {
+                JsonNode response = client.post("/logs/_bulk?refresh", Files.readAllBytes(file))
+                        .requireSuccess();
+                assertThat(response.get("errors").asBoolean()).isFalse();
+            }
+
+            Map<String, String> actualValues = new HashMap<>();
+            for (JsonNode hit : client.get("/logs/_search?size=" + DOCUMENT_COUNT)
+                    .requireSuccess()
+                    .at("/hits/hits")) {
+                actualValues.put(
+                        hit.get("_id").asText(), hit.at("/_source/value").asText());
+            }
+            assertThat(actualValues).isEqualTo(expectedValues);
+            assertThat(client.get("/logs/_doc/key-0?routing=a")
+                            .requireSuccess()
+                            .get("_routing")
+                            .asText())
+                    .isEqualTo("a");
+        }
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.sorted().toList();
+        }
+    }
+}

@@ -58,8 +58,10 @@ public final class BulkResponseParser {
                 case "status" -> status = parser.getIntValue();
                 case "_seq_no" -> seqNo = parser.getLongValue();
                 case "_id" -> id = parser.getValueAsString();
-                case "error" ->
-                    error = parser.<JsonNode>readValueAsTree().path("reason").asText();
+                case "error" -> {
+                    JsonNode cause = parser.readValueAsTree();
+                    error = cause.path("type").asText() + ": " + cause.path("reason").asText();
+                }
                 default -> parser.skipChildren();
             }
         }

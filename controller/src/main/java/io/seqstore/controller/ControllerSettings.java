@@ -15,7 +15,7 @@ public final class ControllerSettings {
     public static final Setting<Duration> NODE_TIMEOUT =
             new Setting<>("cluster.node_timeout", "1500ms", ControllerSettings::parseNodeTimeout);
 
-    /** A directory that outlives the process and is never restored together with {@code path.data}. */
+    /** A directory on a memory file system: it outlives the process, and no disk restore rolls it back. */
     public static final Setting<Path> PATH_RUNTIME =
             new Setting<>("path.runtime", "/dev/shm/seqstore-" + System.getProperty("user.name"), Path::of);
 
@@ -51,8 +51,14 @@ public final class ControllerSettings {
     /** Returns {@code cluster.controllers}, or only this node if that is empty. */
     static List<ControllerAddress> getControllers(Settings settings, Transport transport) {
         List<ControllerAddress> controllers = settings.get(NodeSettings.CLUSTER_CONTROLLERS);
+        String nodeName = settings.get(NodeSettings.NODE_NAME);
+        for (ControllerAddress controller : controllers) {
+            if (controller.endpoint().equals(transport.getLocalEndpoint()) && !controller.name().equals(nodeName)) {
+                throw new IllegalArgumentException("node.name is [" + nodeName + "], but cluster.controllers lists this node's address as [" + controller + "]");
+            }
+        }
         return controllers.isEmpty()
-                ? List.of(new ControllerAddress(settings.get(NodeSettings.NODE_NAME), transport.getLocalEndpoint()))
+                ? List.of(new ControllerAddress(nodeName, transport.getLocalEndpoint()))
                 : controllers;
     }
 }

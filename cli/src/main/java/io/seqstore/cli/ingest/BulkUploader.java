@@ -153,6 +153,8 @@ final class BulkUploader {
             } else if (isRetryable(result.status())) {
                 remaining.add(sent.get(index));
                 retryReason = String.valueOf(result.error());
+            } else if (String.valueOf(result.error()).startsWith("invalid_index_name_exception")) {
+                throw new IOException(result.error());
             } else {
                 progress.rejectLine(sent.get(index).line.location(), String.valueOf(result.error()));
             }

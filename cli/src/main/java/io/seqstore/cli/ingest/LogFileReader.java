@@ -1,5 +1,6 @@
 package io.seqstore.cli.ingest;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,6 +27,7 @@ final class LogFileReader {
     private static final String INVALID_BYTES = "\uFFFF";
 
     private static final int MAX_LINE_LENGTH = 16 << 20;
+    private static final Pattern DEFAULT_TIMESTAMP = Pattern.compile("\\d+|\\d{4}-\\d\\d-\\d\\d(T.*)?");
     private static final Pattern MULTILINE_JSON_START = Pattern.compile("[\\[{]|\\[\\s*\\{\\s*(\".*)?");
 
     /** How lines are interpreted. */
@@ -45,6 +47,7 @@ final class LogFileReader {
     private final IngestProgress progress;
     private long lineNumber;
     private boolean foundContent;
+    private boolean foundTimestamp;
     private long jsonLineCount;
     private long textLineCount;
 
@@ -111,7 +114,7 @@ final class LogFileReader {
             return null;
         }
         if (format == LineFormat.NDJSON || (format == LineFormat.AUTO && stripped.startsWith("{"))) {
-            String syntaxError = findSyntaxError(stripped);
+            String syntaxError = validateObject(stripped, location);
             if (syntaxError == null) {
                 jsonLineCount++;
                 return stripped;
@@ -142,14 +145,29 @@ final class LogFileReader {
         }
     }
 
-    private static @Nullable String findSyntaxError(String line) throws IOException {
+    /** Returns the syntax error of {@code line}, or null if it is one JSON object. */
+    private @Nullable String validateObject(String line, String location) throws IOException {
         try (JsonParser parser = Json.MAPPER.createParser(line)) {
-            parser.nextToken();
-            return line.startsWith("{") && parser.skipChildren().nextToken() == null
-                    ? null
-                    : "expected exactly one object";
+            boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+            while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
+                if (parser.nextToken() == JsonToken.VALUE_STRING && parser.currentName().equals("@timestamp")) {
+                    checkFirstTimestamp(parser, location);
+                }
+                parser.skipChildren();
+            }
+            return isObject && parser.nextToken() == null ? null : "expected exactly one object";
         } catch (JsonProcessingException e) {
             return e.getOriginalMessage();
         }
+    }
+
+    private void checkFirstTimestamp(JsonParser parser, String location) throws IOException {
+        if (!foundTimestamp && !DEFAULT_TIMESTAMP.matcher(parser.getText()).matches()) {
+            progress.printNotice(
+                    location,
+                    "@timestamp [" + parser.getText() + "] is not ISO 8601, so time ranges match it only if the index"
+                            + " maps it as a date with that format");
+        }
+        foundTimestamp = true;
     }
 }

@@ -60,7 +60,8 @@ public final class BulkResponseParser {
                 case "_id" -> id = parser.getValueAsString();
                 case "error" -> {
                     JsonNode cause = parser.readValueAsTree();
-                    error = cause.path("type").asText() + ": " + cause.path("reason").asText();
+                    error = cause.path("type").asText() + ": "
+                            + cause.path("reason").asText();
                 }
                 default -> parser.skipChildren();
             }

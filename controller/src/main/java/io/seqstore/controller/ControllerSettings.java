@@ -53,8 +53,10 @@ public final class ControllerSettings {
         List<ControllerAddress> controllers = settings.get(NodeSettings.CLUSTER_CONTROLLERS);
         String nodeName = settings.get(NodeSettings.NODE_NAME);
         for (ControllerAddress controller : controllers) {
-            if (controller.endpoint().equals(transport.getLocalEndpoint()) && !controller.name().equals(nodeName)) {
-                throw new IllegalArgumentException("node.name is [" + nodeName + "], but cluster.controllers lists this node's address as [" + controller + "]");
+            if (controller.endpoint().equals(transport.getLocalEndpoint())
+                    && !controller.name().equals(nodeName)) {
+                throw new IllegalArgumentException("node.name is [" + nodeName
+                        + "], but cluster.controllers lists this node's address as [" + controller + "]");
             }
         }
         return controllers.isEmpty()

@@ -1,8 +1,8 @@
 package io.seqstore.cli.ingest;
 
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import java.io.BufferedInputStream;
@@ -150,7 +150,8 @@ final class LogFileReader {
         try (JsonParser parser = Json.MAPPER.createParser(line)) {
             boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
             while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
-                if (parser.nextToken() == JsonToken.VALUE_STRING && parser.currentName().equals("@timestamp")) {
+                if (parser.nextToken() == JsonToken.VALUE_STRING
+                        && parser.currentName().equals("@timestamp")) {
                     checkFirstTimestamp(parser, location);
                 }
                 parser.skipChildren();

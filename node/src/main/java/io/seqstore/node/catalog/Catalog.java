@@ -85,7 +85,10 @@ public final class Catalog {
     /** Commits what {@code plan} adds to a planner. It runs again after a conflict. Blocks. */
     public ClusterMetadata commitPlan(Consumer<IndexPlanner> plan) {
         return metadataAccess.commitChanges(metadata -> {
-            IndexPlanner planner = new IndexPlanner(metadata, defaults);
+            IndexPlanner planner = new IndexPlanner(
+                    metadata,
+                    defaults,
+                    () -> metadataAccess.sampleClocksMillis().getMax());
             plan.accept(planner);
             return planner.buildTransaction();
         });

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one transaction that creates or deletes indices and keeps aliases and data streams consistent with them. */
@@ -32,11 +33,13 @@ public final class IndexPlanner {
 
     private final ClusterMetadata metadata;
     private final IndexDefinition defaults;
+    private final LongSupplier latestClock;
     private final List<MetadataChange> changes = new ArrayList<>();
     private final Map<String, IndexGroup> editedGroups = new TreeMap<>();
     private final Set<String> deletedIndexNames = new HashSet<>();
 
-    IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults) {
+    IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults, LongSupplier latestClock) {
+        this.latestClock = latestClock;
         this.metadata = metadata;
         this.defaults = defaults;
     }
@@ -44,6 +47,10 @@ public final class IndexPlanner {
     /** Returns the metadata before the planned changes. */
     public ClusterMetadata getMetadata() {
         return metadata;
+    }
+
+    long getLatestClockMillis() {
+        return latestClock.getAsLong();
     }
 
     /** Plans an index from its templates and {@code request}, and returns its name with date math resolved. */
@@ -188,7 +195,9 @@ public final class IndexPlanner {
         changes.add(new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), name, MetadataEntry.ABSENT));
         changes.add(new MetadataChange.CreateIndex(
                 name,
-                defaults.withOverrides(definition).settings(),
+                defaults.withOverrides(definition)
+                        .withSetting(LifecyclePolicy.START_DATE.key(), getLatestClockMillis())
+                        .settings(),
                 Mapping.compose(definition.mappings()).toJson().toString()));
     }
 

@@ -27,6 +27,9 @@ public record LifecyclePolicy(
     public static final Setting<Long> ROLLOVER_DATE =
             new Setting<>("index.lifecycle.rollover_date", "-1", Long::parseLong);
 
+    /** The latest of several clocks when the index was created. Its creation time comes from one clock, which may be behind. */
+    public static final Setting<Long> START_DATE = new Setting<>("index.lifecycle.start_date", "-1", Long::parseLong);
+
     /** The policy of the built-in data stream template, until a client stores one of this name. */
     static final String BUILT_IN_NAME = "logs";
 
@@ -67,9 +70,10 @@ public record LifecyclePolicy(
 
     boolean isExpired(IndexMetadata index, long nowMillis) {
         long rolloverMillis = index.settings().get(ROLLOVER_DATE);
+        long startMillis = Math.max(index.creationTimeMillis(), index.settings().get(START_DATE));
         return deleteAge != null
                 && (rollover == null || rolloverMillis >= 0)
-                && nowMillis - Math.max(rolloverMillis, index.creationTimeMillis()) >= deleteAge.toMillis();
+                && nowMillis - Math.max(rolloverMillis, startMillis) >= deleteAge.toMillis();
     }
 
     static LifecyclePolicy parse(JsonNode json) {

@@ -83,7 +83,7 @@ public final class LifecycleService implements AutoCloseable {
                 LOGGER.info("rolled [{}] over to [{}]: {}", groupName, result.newIndexName(), result.conditions());
             }
         } else if (isDeletable(metadata, index, FaultPoints.getWallClockMillis())) {
-            long nowMillis = catalog.getMetadataAccess().fetchEarliestClockMillis();
+            long nowMillis = catalog.getMetadataAccess().sampleClocksMillis().getMin();
             ClusterMetadata committed = catalog.commitPlan(planner -> {
                 IndexMetadata current = planner.getMetadata().findIndex(index.indexId());
                 if (current != null && isDeletable(planner.getMetadata(), current, nowMillis)) {

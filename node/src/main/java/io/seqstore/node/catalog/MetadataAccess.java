@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -118,11 +119,16 @@ public final class MetadataAccess {
                 .join();
     }
 
-    /** Returns the earliest wall clock among some nodes, so that one clock that jumps ahead expires no data. Blocks. */
-    long fetchEarliestClockMillis() {
-        return samplePeers().join().stream()
+    /**
+     * Returns the wall clocks of some nodes. An age starts at the latest and ends at the earliest, so that one wrong clock
+     * expires no data. Blocks.
+     */
+    LongSummaryStatistics sampleClocksMillis() {
+        LongSummaryStatistics clocks = samplePeers().join().stream()
                 .mapToLong(PeerState::wallClockMillis)
-                .reduce(FaultPoints.getWallClockMillis(), Math::min);
+                .summaryStatistics();
+        clocks.accept(FaultPoints.getWallClockMillis());
+        return clocks;
     }
 
     private List<Endpoint> listPeers(Predicate<NodeMetadata> filter) {

@@ -53,7 +53,8 @@ public final class RolloverService {
             throw StoreException.ofIllegalArgument(
                     "rollover target [" + request.groupName + "] is not an alias or data stream");
         }
-        String plannedName = planSuccessor(new IndexPlanner(metadata, IndexDefinition.EMPTY), request, source);
+        String plannedName = planSuccessor(
+                new IndexPlanner(metadata, IndexDefinition.EMPTY, FaultPoints::getWallClockMillis), request, source);
         IndexResolver.checkAuthorization(isAllowed, plannedName);
         request.definition.aliases().keySet().forEach(alias -> IndexResolver.checkAuthorization(isAllowed, alias));
         RolloverConditions.Evaluation evaluation = request.conditions.evaluateIndex(
@@ -137,7 +138,7 @@ public final class RolloverService {
         long successorId = planner.getMetadata().getIndex(successorName).indexId();
         planner.addChange(new MetadataChange.UpdateSettings(successorId, Map.of(), List.of(SOURCE_INDEX_ID_KEY)));
         Map<String, String> rolloverDate =
-                Map.of(LifecyclePolicy.ROLLOVER_DATE.key(), Long.toString(FaultPoints.getWallClockMillis()));
+                Map.of(LifecyclePolicy.ROLLOVER_DATE.key(), Long.toString(planner.getLatestClockMillis()));
         planner.addChange(new MetadataChange.UpdateSettings(source.indexId(), rolloverDate, List.of()));
     }
 }

@@ -12,6 +12,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MappingUpdates;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
@@ -169,6 +170,7 @@ public final class IndexEndpoints {
         values.put(
                 IndexSettings.NUMBER_OF_REPLICAS.key(),
                 Integer.toString(index.settings().getReplicaCount()));
+        values.remove(LifecyclePolicy.START_DATE.key());
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));
         values.put("index.provided_name", index.name());
         values.put("index.uuid", Long.toString(index.indexId()));

@@ -1,0 +1,61 @@
+package io.seqstore.tests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.workload.WorkloadOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A lifecycle policy deletes data for good, so one node's wrong clock must not make an index look old. */
+class LifecycleClockIT {
+    private static final long TWO_DAYS_MILLIS = Duration.ofDays(2).toMillis();
+
+    @Test
+    void keepsIndicesThatWereCreatedOrRolledOverWhileOneClockWasWrong() throws Exception {
+        TestCluster.Builder builder = TestCluster.builder(3).withSetting("indices.lifecycle.poll_interval", "500ms");
+        try (FaultScenario scenario = FaultScenario.start(builder, new WorkloadOptions())) {
+            String leader = scenario.findControllerLeader("node-1");
+            JsonClient client = scenario.cluster.getClient(leader);
+            String deletePhase = "\"delete\":{\"min_age\":\"1d\",\"actions\":{\"delete\":{}}}";
+            putPolicy(client, "logs", "\"hot\":{\"actions\":{\"rollover\":{\"max_docs\":1000}}}," + deletePhase);
+            putPolicy(client, "one-day", deletePhase);
+            putPolicy(client, "one-second", deletePhase.replace("1d", "1s"));
+
+            for (long offsetMillis : List.of(-TWO_DAYS_MILLIS, TWO_DAYS_MILLIS)) {
+                scenario.injectFault(new Fault.ClockJump(offsetMillis), leader);
+                String index = "daily" + offsetMillis;
+                createIndex(client, index, "one-day");
+                client.post("/" + index + "/_doc?refresh=true", "{}").requireSuccess();
+                client.post("/logs-clock-default/_doc?refresh=true", "{}").requireSuccess();
+                client.post("/logs-clock-default/_rollover").requireSuccess();
+                scenario.runWorkload(1_500);
+            }
+            scenario.injectFault(new Fault.None(), leader);
+            createIndex(client, "expiring", "one-second");
+            Polling.waitUntil(
+                    "the policies have run", () -> client.get("/expiring").status() == 404);
+
+            assertThat(Stream.of("/daily*/_count", "/logs-clock-default/_count").map(client::get))
+                    .allMatch(
+                            response -> response.requireSuccess().path("count").asInt() == 2);
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    private static void putPolicy(JsonClient client, String name, String phases) {
+        client.put("/_ilm/policy/" + name, "{\"policy\":{\"phases\":{" + phases + "}}}")
+                .requireSuccess();
+    }
+
+    private static void createIndex(JsonClient client, String index, String policy) {
+        client.put("/" + index, Map.of("settings", Map.of("index.lifecycle.name", policy)))
+                .requireSuccess();
+    }
+}

@@ -3,6 +3,7 @@
 import argparse
 import csv
 import json
+import math
 from collections import defaultdict
 from pathlib import Path
 
@@ -13,7 +14,7 @@ PLOT_LEFT, PLOT_WIDTH, PANEL_HEIGHT, PANEL_SPACING = 80, 700, 120, 170
 
 def read_rows(directory: Path, pattern: str) -> list[list[str]]:
     lines = (line for path in directory.rglob(pattern) for line in path.read_text().splitlines())
-    return sorted(row for row in csv.reader(lines) if row[0].isdigit())
+    return sorted(row for row in csv.reader(lines) if row and row[0].isdigit())
 
 
 def render_panel(title: str, series: Series, top: int, duration: float) -> str:
@@ -56,6 +57,18 @@ def summarize_generators(options: argparse.Namespace) -> None:
         print(f"bulk {percentile} ms by generator:", sorted(report["latency_ms"][percentile] for report in reports))
 
 
+def summarize_catch_up(directory: Path, out_of_sync: Series, start_millis: int) -> None:
+    """Print when restarted nodes listened, and the first sample after which every copy stayed in sync."""
+    event_seconds = [
+        (int(row[0]) - start_millis) / 1000 for row in read_rows(directory, "events.csv") if row[1] == "listening"
+    ]
+    if listening_seconds := [second for second in event_seconds if 0 <= second <= max(out_of_sync, default=0)]:
+        print(f"restarted nodes listened from second {min(listening_seconds):.1f} to {max(listening_seconds):.1f}")
+    if degraded_seconds := [second for second, count in out_of_sync.items() if count]:
+        in_sync_second = min((second for second in out_of_sync if second > degraded_seconds[-1]), default=math.inf)
+        print(f"copies were out of sync from second {degraded_seconds[0]:.1f} to {in_sync_second:.1f}")
+
+
 def print_report(options: argparse.Namespace) -> None:
     """Summarize load run --name from the files of all hosts, gathered under --output-directory."""
     summarize_generators(options)
@@ -77,6 +90,7 @@ def print_report(options: argparse.Namespace) -> None:
         "Slowest bulk of each second, ms": latency,
         "Out-of-sync copies": {second: count for second, count in out_of_sync.items() if 0 <= second <= duration},
     }
+    summarize_catch_up(options.output_directory, panels["Out-of-sync copies"], start_millis)
     print(f"start epoch {start_millis / 1000:.1f}; columns: second, documents/s, slowest bulk ms, out-of-sync copies")
     for start in range(0, duration, options.interval):
         rates, latencies, counts = (

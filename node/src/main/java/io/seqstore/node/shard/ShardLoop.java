@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardLoop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLoop.class);
-    private static final long TICK_INTERVAL_MILLIS = 25;
     private static final int MAX_TASKS_PER_PASS = 1024;
 
     private final EventExecutor thread;
@@ -36,13 +35,15 @@ public final class ShardLoop implements Executor {
     private final AtomicBoolean passScheduled = new AtomicBoolean();
     private final List<Runnable> pollers = new CopyOnWriteArrayList<>();
 
+    private final Runnable tickTask = this::runTick;
+    private final LoopTimer timer;
     private @Nullable ShardHost host;
 
     ShardLoop(EventExecutor thread, CoalescingOutbox outbox) {
         this.thread = thread;
         this.outbox = outbox;
-        thread.scheduleWithFixedDelay(
-                () -> execute(this::runTick), TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        timer = new LoopTimer(thread, () -> execute(tickTask));
+        thread.execute(timer::start);
     }
 
     /** The clock of every timeout on a loop. */
@@ -106,8 +107,8 @@ public final class ShardLoop implements Executor {
     }
 
     /** Only on this loop. */
-    void applyMetadata(ClusterMetadata metadata) {
-        if (host != null) {
+    void applyMetadata(ClusterMetadata metadata, boolean affectsHost) {
+        if (host != null && affectsHost) {
             host.applyMetadata(metadata);
         }
         pollers.forEach(Runnable::run);
@@ -134,6 +135,9 @@ public final class ShardLoop implements Executor {
         try {
             Runnable task;
             for (int taskCount = 0; taskCount < MAX_TASKS_PER_PASS && (task = tasks.poll()) != null; taskCount++) {
+                if (!task.equals(tickTask) && timer.recordTask()) {
+                    runTick();
+                }
                 task.run();
             }
             if (host != null) {

@@ -126,8 +126,11 @@ public final class ShardRuntime implements Closeable {
                     copies.createCopyListener());
             loop.execute(() -> loop.setHost(new ShardHost(config, ports)));
         }
-        controller.addListener(
-                (metadata, delta) -> allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata))));
+        LocalChangeFilter filter = new LocalChangeFilter(peers.getLocalNodeName());
+        controller.addListener((metadata, delta) -> {
+            boolean affectsHosts = filter.applyDelta(delta);
+            allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata, affectsHosts)));
+        });
         controller.setWriteCounters(this::collectWriteCounters);
     }
 

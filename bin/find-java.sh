@@ -4,7 +4,7 @@ find_java_home() {
   local candidate java_on_path
   java_on_path=$(readlink -f "$(command -v java)" || true)
   for candidate in "${JAVA_HOME:-}" "${java_on_path%/bin/java}" /usr/lib/jvm/* /opt/java/* \
-    /Library/Java/JavaVirtualMachines/*/Contents/Home "${HOME:-}"/.sdkman/candidates/java/*; do
+    "${HOME:-}"/.sdkman/candidates/java/*; do
     if grep -qsE '^JAVA_VERSION="(2[5-9]|[3-9][0-9])' "$candidate/release"; then
       echo "$candidate"
       return

@@ -92,13 +92,16 @@ def is_listening(node: Node) -> bool:
 
 def start_nodes(options: argparse.Namespace) -> None:
     """Start the nodes of --host, and wait until they listen."""
+    subprocess.run([options.seqstore, "create-aot-cache"], stdout=subprocess.DEVNULL, check=False)  # As the systemd unit.
     processes = {node: launch_node(options, node) for node in list_local_nodes(options)}
-    for node, process in processes.items():
-        while not is_listening(node):
-            if process.poll() is not None:
+    while processes:
+        time.sleep(0.05)
+        for node, process in list(processes.items()):
+            if is_listening(node):
+                record_event(options, "listening", node.name)
+                del processes[node]
+            elif process.poll() is not None:
                 raise SystemExit(f"{node.name} exited with status {process.returncode}; see {options.output_directory}")
-            time.sleep(0.05)
-        record_event(options, "listening", node.name)
 
 
 def find_pid(options: argparse.Namespace, node: Node) -> int | None:

@@ -1,6 +1,7 @@
 package io.seqstore.cli;
 
 import io.seqstore.cli.cluster.ClusterCommand;
+import io.seqstore.cli.cluster.CreateAotCacheCommand;
 import io.seqstore.cli.demo.DemoCommand;
 import io.seqstore.cli.ingest.IngestCommand;
 import io.seqstore.cli.security.SecurityCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             ServerCommand.class,
+            CreateAotCacheCommand.class,
             DemoCommand.class,
             ClusterCommand.class,
             IngestCommand.class,

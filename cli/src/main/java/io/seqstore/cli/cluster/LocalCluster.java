@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -116,6 +117,11 @@ public final class LocalCluster {
                 waitForNodes(dataNodes, "join the cluster", node -> reportsAllDataNodes(client, node));
             }
         }
+    }
+
+    /** Returns when the node of {@code client} reports that all data nodes have joined and all copies are in sync. */
+    public void waitForGreen(RestClient client) throws IOException {
+        client.getJson("/_cluster/health?wait_for_status=green&timeout=120s&wait_for_nodes=" + nodes.size());
     }
 
     /** Starts those of {@code targets} that are not running, and returns when all of them listen for HTTP. */

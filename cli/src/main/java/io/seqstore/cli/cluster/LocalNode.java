@@ -2,6 +2,10 @@ package io.seqstore.cli.cluster;
 
 import static io.seqstore.cli.cluster.ClusterOptions.CONTROLLER_COUNT;
 
+import io.seqstore.client.ClientCredentials;
+import io.seqstore.client.RestClient;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +47,11 @@ public record LocalNode(
 
     public boolean isDataNode() {
         return roles.contains("data");
+    }
+
+    /** Opens a client without credentials. */
+    public RestClient openClient() throws IOException {
+        return new RestClient(URI.create(getHttpUrl()), ClientCredentials.NONE);
     }
 
     public String getHttpUrl() {

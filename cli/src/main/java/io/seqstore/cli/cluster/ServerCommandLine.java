@@ -1,5 +1,6 @@
 package io.seqstore.cli.cluster;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the command line that runs one node on the current JVM's runtime and class path. */
 final class ServerCommandLine {
@@ -18,8 +20,6 @@ final class ServerCommandLine {
     }
 
     static List<String> build(LocalNode node, List<LocalNode> nodes, ClusterOptions options) {
-        String home = Objects.requireNonNull(
-                System.getProperty("seqstore.home"), "system property seqstore.home must name the installation");
         List<String> command = new ArrayList<>();
         // A new session keeps signals for the terminal and the launcher's process group from reaching the node.
         command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
@@ -27,16 +27,37 @@ final class ServerCommandLine {
         if (!cpuLists.isEmpty()) {
             command.addAll(List.of("taskset", "--cpu-list", cpuLists.get(nodes.indexOf(node) % cpuLists.size())));
         }
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add(getMarkerArgument(node));
-        command.add("@" + Path.of(home, "config", "jvm-server.options"));
-        command.add(options.heap() == null ? "-XX:MaxRAMPercentage=" + 50.0 / nodes.size() : "-Xmx" + options.heap());
-        options.jvmOptions().forEach(option -> command.add(substituteName(option, node)));
-        command.add("-Dseqstore.home=" + home);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.seqstore.cli.Main", "server"));
+        List<String> jvmOptions = new ArrayList<>(List.of(getMarkerArgument(node)));
+        Path cacheFile = findAotCacheFile();
+        if (cacheFile != null && Files.exists(cacheFile)) {
+            jvmOptions.addAll(List.of("-XX:AOTCache=" + cacheFile, "-XX:+VerifySharedSpaces"));
+        }
+        jvmOptions.add(
+                options.heap() == null ? "-XX:MaxRAMPercentage=" + 50.0 / nodes.size() : "-Xmx" + options.heap());
+        options.jvmOptions().forEach(option -> jvmOptions.add(substituteName(option, node)));
+        command.addAll(buildJavaCommand(jvmOptions));
+        command.addAll(List.of("io.seqstore.cli.Main", "server"));
         buildSettings(node, nodes, options)
                 .forEach((key, value) -> command.addAll(List.of("--setting", key + "=" + substituteName(value, node))));
         return command;
+    }
+
+    /** Returns the command of a server JVM, up to its main class. */
+    static List<String> buildJavaCommand(List<String> jvmOptions) {
+        String home = Objects.requireNonNull(
+                System.getProperty("seqstore.home"), "system property seqstore.home must name the installation");
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("@" + Path.of(home, "config", "jvm-server.options"));
+        command.addAll(jvmOptions);
+        command.addAll(List.of("-Dseqstore.home=" + home, "-cp", System.getProperty("java.class.path")));
+        return command;
+    }
+
+    /** Returns the path that {@code bin/seqstore} computed. The file may not exist. */
+    static @Nullable Path findAotCacheFile() {
+        String path = System.getProperty("seqstore.aot_cache");
+        return path == null ? null : Path.of(path);
     }
 
     private static Map<String, String> buildSettings(LocalNode node, List<LocalNode> nodes, ClusterOptions options) {

@@ -4,12 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.cli.cluster.LocalCluster;
 import io.seqstore.cli.cluster.LocalNode;
-import io.seqstore.client.ClientCredentials;
 import io.seqstore.client.RestClient;
 import io.seqstore.client.generator.DocumentShape;
 import io.seqstore.client.generator.LogGenerator;
 import java.io.IOException;
-import java.net.URI;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +30,12 @@ final class DemoScenario {
 
     void runSteps() throws IOException, InterruptedException {
         LocalNode victim;
-        try (RestClient client = openClient(cluster.getNodes().getFirst())) {
+        try (RestClient client = cluster.getNodes().getFirst().openClient()) {
             ObjectNode body = RestClient.MAPPER.createObjectNode();
             body.putObject("settings").put("number_of_shards", 3).put("number_of_replicas", 2);
             body.putObject("mappings").set("properties", generator.createMappingProperties());
             client.requestJson("PUT", "/logs", body);
-            waitForGreen(client);
+            cluster.waitForGreen(client);
             victim = cluster.getNode(getRows(client, "shards?h=prirep,node", "prirep", "p")
                     .getFirst()
                     .path("node")
@@ -47,7 +45,7 @@ final class DemoScenario {
                 .filter(node -> !node.equals(victim))
                 .findFirst()
                 .orElseThrow();
-        try (RestClient client = openClient(survivor)) {
+        try (RestClient client = survivor.openClient()) {
             Map<String, Long> documentNumbersById = restartUnderLoad(client, victim);
             verifyCopies(client, documentNumbersById);
             searchErrors(client, documentNumbersById.values());
@@ -71,7 +69,7 @@ final class DemoScenario {
                         "   no write failed; the slowest bulk took " + writer.takeLongestBulkMillis() + " ms");
                 System.out.println("4. Restarting " + victim.name());
                 cluster.startNodes(List.of(victim));
-                waitForGreen(client);
+                cluster.waitForGreen(client);
                 reportRecovery(client, victim);
             } finally {
                 writer.stopWriting();
@@ -168,14 +166,6 @@ final class DemoScenario {
                         .valueStream()
                         .map(bucket -> bucket.path("key").asText() + " " + bucket.path("doc_count"))
                         .collect(Collectors.joining(", ")));
-    }
-
-    private static RestClient openClient(LocalNode node) throws IOException {
-        return new RestClient(URI.create(node.getHttpUrl()), ClientCredentials.NONE);
-    }
-
-    private static void waitForGreen(RestClient client) throws IOException {
-        client.getJson("/_cluster/health?wait_for_status=green&wait_for_nodes=3&timeout=120s");
     }
 
     private static List<JsonNode> getRows(RestClient client, String tableQuery, String column, String value)

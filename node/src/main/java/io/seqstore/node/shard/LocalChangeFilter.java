@@ -24,7 +24,8 @@ final class LocalChangeFilter {
                 || !delta.deletedNodes().isEmpty()
                 || !delta.changedIndices().isEmpty();
         if (!delta.deletedIndexIds().isEmpty()) {
-            affected |= assignedShards.removeIf(shardId -> delta.deletedIndexIds().contains(shardId.indexId()));
+            affected |=
+                    assignedShards.removeIf(shardId -> delta.deletedIndexIds().contains(shardId.indexId()));
         }
         for (ShardMetadata shard : delta.changedShards()) {
             if (shard.findAssignedCopy(nodeName) != null) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -11,6 +12,42 @@ import org.junit.jupiter.api.io.TempDir;
 class DistributionIT {
     @Test
     void unpackedTarballRunsTheDemo(@TempDir Path directory) throws Exception {
+        assertThat(CommandResult.runCommand(List.of(unpackLauncher(directory), "demo"))
+                        .requireStatus(0))
+                .contains(" 0 file bytes copied", "Demo passed.");
+    }
+
+    @Test
+    void launcherUsesTheAotCacheOnlyWhileItIsIntactAndCurrent(@TempDir Path directory) throws Exception {
+        String launcher = unpackLauncher(directory);
+        String output =
+                CommandResult.runCommand(List.of(launcher, "create-aot-cache")).requireStatus(0);
+        Path cacheFile = Path.of(output.substring(output.indexOf('/')).strip());
+        List<String> command = List.of(
+                "env", "SEQSTORE_JAVA_OPTS=-Xmx256m -Xlog:class+load", launcher, "server", "--setting=http.prot=1");
+        String cachedClassLine = "io.seqstore.rest.Server source: shared objects file";
+        assertThat(CommandResult.runCommand(command).requireStatus(1)).contains(cachedClassLine, "unknown setting");
+
+        byte[] intactBytes = Files.readAllBytes(cacheFile);
+        byte[] corruptBytes = intactBytes.clone();
+        corruptBytes[corruptBytes.length / 4] ^= 1;
+        Files.delete(cacheFile);
+        Files.write(cacheFile, corruptBytes);
+        assertThat(CommandResult.runCommand(command).requireStatus(1))
+                .contains("unknown setting")
+                .doesNotContain(cachedClassLine);
+
+        Files.write(cacheFile, intactBytes);
+        try (var libraries = Files.list(cacheFile.resolveSibling("../lib"))) {
+            Files.setLastModifiedTime(libraries.findAny().orElseThrow(), FileTime.fromMillis(0));
+        }
+        assertThat(CommandResult.runCommand(command).requireStatus(1))
+                .contains("unknown setting")
+                .doesNotContain(cachedClassLine, "[warning]");
+    }
+
+    /** Returns the path of {@code bin/seqstore}. */
+    private static String unpackLauncher(Path directory) throws Exception {
         Path installation = Files.createDirectory(directory.resolve("with space"));
         try (var tarballs = Files.newDirectoryStream(CommandResult.HOME.resolve("cli/target"), "seqstore-*.tar.gz")) {
             CommandResult.runCommand(List.of(
@@ -22,10 +59,7 @@ class DistributionIT {
                             installation.toString()))
                     .requireStatus(0);
         }
-        assertThat(CommandResult.runCommand(
-                                List.of(installation.resolve("bin/seqstore").toString(), "demo"))
-                        .requireStatus(0))
-                .contains(" 0 file bytes copied", "Demo passed.");
+        return installation.resolve("bin/seqstore").toString();
     }
 
     @Test

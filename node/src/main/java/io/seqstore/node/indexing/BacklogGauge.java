@@ -10,6 +10,9 @@ final class BacklogGauge {
     private static final long SEARCH_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final double DECAY_FACTOR = 0.7;
 
+    /** The share of indexing that must go to exempt operations. Otherwise saturating writes would keep them for ever. */
+    private static final double MIN_EXEMPT_SHARE = 0.2;
+
     // Decaying sums over the latest tasks.
     private double elapsedNanos;
     private double operationCount = 1;
@@ -19,6 +22,7 @@ final class BacklogGauge {
 
     synchronized void recordTask(long taskOperationCount, long taskNanos) {
         if (taskOperationCount > 0) {
+            exemptOperationCount = Math.max(0, exemptOperationCount - (long) (MIN_EXEMPT_SHARE * taskOperationCount));
             elapsedNanos = elapsedNanos * DECAY_FACTOR + (double) taskNanos;
             operationCount = operationCount * DECAY_FACTOR + (double) taskOperationCount;
         }

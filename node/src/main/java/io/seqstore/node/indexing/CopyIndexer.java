@@ -5,10 +5,13 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.indexing.IndexingPool.Priority;
 import io.seqstore.node.shard.DerivedIndices;
+import io.seqstore.search.index.ExportedSegments;
 import io.seqstore.search.index.IndexMerger;
 import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.IndexedRange;
 import io.seqstore.search.index.MergedSegment;
+import io.seqstore.search.index.RangeRequest;
+import io.seqstore.search.index.RemoteBuilder;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
 import io.seqstore.search.mapping.DynamicField;
@@ -17,6 +20,7 @@ import io.seqstore.storage.History;
 import io.seqstore.storage.HistoryLease;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +47,15 @@ final class CopyIndexer implements DerivedData {
 
     /** Small enough to become one segment. Each idle thread takes one more batch. */
     private static final double MAX_BATCHES_PER_TASK = 1.4;
+
+    /** While fewer nodes carry a shard's load, write latency matters more than the wait of searches. */
+    private static final double DEGRADED_BACKLOG_WEIGHT = 0.6;
+
+    /** A replica indexes fewer operations sooner than it can fetch them. */
+    private static final int MIN_SHARED_OPERATIONS = 1000;
+
+    private static final Duration SEARCH_OFFER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration FLUSH_OFFER_TIMEOUT = Duration.ofSeconds(4);
 
     /** One task of each kind runs at a time. */
     private enum TaskKind {
@@ -95,17 +108,28 @@ final class CopyIndexer implements DerivedData {
 
     CompletableFuture<SearchView> acquireView(long minimumSeqNo) {
         gauge.recordSearch();
+        requestOffer(minimumSeqNo, MIN_SHARED_OPERATIONS, SEARCH_OFFER_TIMEOUT);
         return waitForVisibility(minimumSeqNo).thenApply(ShardIndex::acquireView);
     }
 
     synchronized CompletableFuture<Void> flushIndex() {
-        sharing.expectFlushOffer();
+        requestOffer(history.getStableCheckpoint(), 1, FLUSH_OFFER_TIMEOUT);
         boolean clean = getBacklog() == 0
                 && runningTasks.isEmpty()
                 && (opened == null || !opened.index().hasUncommittedChanges());
         return clean
                 ? CompletableFuture.allOf()
                 : addWaiter(commitWaiters, history.getStableCheckpoint()).thenAccept(_ -> {});
+    }
+
+    /** Indexes and offers the operations up to {@code seqNo}, for which a replica waits. */
+    void offerOperations(long seqNo) {
+        waitForVisibility(seqNo).thenRun(() -> {
+            OpenIndex current = opened;
+            if (current != null) {
+                sharing.sealRange(current);
+            }
+        });
     }
 
     CompletableFuture<Void> forceMergeIndex() {
@@ -140,7 +164,21 @@ final class CopyIndexer implements DerivedData {
             // One batch is being indexed while the next one fills.
             gauge.exemptOperations(2L * opened.index().getBatchOperationCount());
         }
-        return gauge.estimateOverdueNanos(Math.max(0, stableSeqNo - indexedSeqNo));
+        return gauge.estimateOverdueNanos(Math.max(0, stableSeqNo - indexedSeqNo))
+                * (sharing.isFullyReplicated() ? 1 : DEGRADED_BACKLOG_WEIGHT);
+    }
+
+    /** Builds segments for the primary, and blocks meanwhile. Throws a status 503 error if this copy lacks the operations. */
+    ExportedSegments<IndexedRange> buildRange(long historyId, RangeRequest range) {
+        OpenIndex current = opened;
+        try (HistoryLease _ = history.acquireLease(range.firstSeqNo() - 1)) {
+            if (current == null || !sharing.isInSyncWith(historyId) || !source.waitForOperations(range)) {
+                throw StoreException.ofUnavailableShard(
+                        "this copy lacks the operations up to seqNo=" + range.lastSeqNo());
+            }
+            return CompletableFuture.supplyAsync(() -> current.buildRange(range), pool.getExecutor(Priority.REFRESH))
+                    .join();
+        }
     }
 
     CopySharing getSharing() {
@@ -190,6 +228,14 @@ final class CopyIndexer implements DerivedData {
         closeIndex(createClosedError());
     }
 
+    private void requestOffer(long seqNo, int minOperationCount, Duration timeout) {
+        OpenIndex current = opened;
+        if (current != null && seqNo - current.index().getIndexedSeqNo() >= minOperationCount) {
+            sharing.updateRole(history.getStableCheckpoint());
+            sharing.requestOffer(current.index().getIndexedSeqNo(), seqNo, timeout);
+        }
+    }
+
     private synchronized CompletableFuture<ShardIndex> waitForVisibility(long seqNo) {
         return opened != null
                         && opened.index().getIndexedSeqNo() >= seqNo
@@ -237,17 +283,19 @@ final class CopyIndexer implements DerivedData {
         if (!due) {
             sharing.ranges.restartTimeout();
         }
-        long lastUnusableSeqNo = Math.max(indexedSeqNo, current.minimumVisibleSeqNo());
-        sharing.ranges.removeOffers(offer -> offer.description().firstSeqNo() <= lastUnusableSeqNo);
+        sharing.ranges.removeOffers(offer -> offer.description().lastSeqNo() <= indexedSeqNo);
         SegmentOffer<IndexedRange> offer = sharing.ranges.peekOffer();
-        boolean gapBeforeOffer = offer != null && offer.description().firstSeqNo() > indexedSeqNo + 1;
-        long limitSeqNo = offer != null && gapBeforeOffer ? offer.description().firstSeqNo() - 1 : Long.MAX_VALUE;
+        long limitSeqNo = offer == null ? Long.MAX_VALUE : sharing.findResumeSeqNo(current, offer.description());
+        boolean gapBeforeOffer = offer != null && limitSeqNo > indexedSeqNo;
+        limitSeqNo = gapBeforeOffer ? limitSeqNo : Long.MAX_VALUE;
+        boolean offerExpected = sharing.isWaitingForRequestedOffer(indexedSeqNo) && !gapBeforeOffer;
         boolean flushing = commitWaiters.hasWaiterUpTo(stableSeqNo)
                 && !commitWaiters.hasWaiterUpTo(indexedSeqNo)
-                && !sharing.isWaitingForFlushOffer(indexedSeqNo);
+                && !offerExpected;
         if (offer != null && !gapBeforeOffer && offer.description().lastSeqNo() <= stableSeqNo) {
             submitIndexing(current, pool.getTransferExecutor(), () -> importRange(index, offer));
-        } else if (index.getCorruption() != null || (backlog >= 0 && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
+        } else if (index.getCorruption() != null
+                || (backlog >= 0 && !offerExpected && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
             submitBacklog(current, Priority.REFRESH, limitSeqNo);
         } else if (backlog > 0 && (gapBeforeOffer || flushing || (due && !sharing.isWaitingForRange(indexedSeqNo)))) {
             submitBacklog(
@@ -343,16 +391,22 @@ final class CopyIndexer implements DerivedData {
     }
 
     private void submitBacklog(OpenIndex current, Priority priority, long limitSeqNo) {
-        submitIndexing(current, pool.getExecutor(priority), () -> indexBacklog(current.index(), priority, limitSeqNo));
+        submitIndexing(current, pool.getExecutor(priority), () -> indexBacklog(current, priority, limitSeqNo));
     }
 
-    private void indexBacklog(ShardIndex index, Priority priority, long limitSeqNo) throws IOException {
-        followingPrimary = false;
-        int helperCount = priority == Priority.RECOVERY ? 0 : pool.getIdleThreadCount();
-        long maxSeqNo = index.getIndexedSeqNo()
-                + (long) ((MAX_BATCHES_PER_TASK + helperCount) * index.getBatchOperationCount());
+    private void indexBacklog(OpenIndex current, Priority priority, long limitSeqNo) throws IOException {
+
+        ShardIndex index = current.index();
+        List<RemoteBuilder> remotes = sharing.getRemoteBuilders(current);
+        // A primary also replicates and merges, so it leaves most of the building to idle replicas.
+        int threadCount = priority == Priority.RECOVERY || !remotes.isEmpty() ? 1 : 1 + pool.getIdleThreadCount();
+        double maxBatchCount = MAX_BATCHES_PER_TASK + threadCount + remotes.size() - 1;
+        long maxSeqNo = index.getIndexedSeqNo() + (long) (maxBatchCount * index.getBatchOperationCount());
         long toSeqNo = Math.min(history.getStableCheckpoint(), Math.min(limitSeqNo, maxSeqNo));
-        index.indexOperations(toSeqNo, priority == Priority.REFRESH ? 1 + helperCount : 1);
+        followingPrimary = false;
+        boolean urgent = priority == Priority.REFRESH || gauge.isSearched();
+        boolean backlogged = toSeqNo - index.getIndexedSeqNo() > MAX_BATCHES_PER_TASK * index.getBatchOperationCount();
+        index.indexOperations(toSeqNo, urgent ? threadCount : 1, urgent || backlogged ? remotes : List.of());
     }
 
     private void extendIndex(OpenIndex current, IORunnable extension) throws IOException {

@@ -2,25 +2,28 @@ package io.seqstore.node.indexing;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.index.ExportedSegments;
 import io.seqstore.search.index.IndexedRange;
 import io.seqstore.search.index.MergedSegment;
+import io.seqstore.search.index.RemoteBuilder;
 import io.seqstore.search.index.segment.SegmentInfo;
+import io.seqstore.transport.Lane;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One copy's part in sharing segments. A primary offers what it indexed; an in-sync replica imports that instead of
  * repeating the work. The role only saves CPU: any copy of one history builds an equivalent index. Thread-safe.
  */
 final class CopySharing {
-    private static final long FLUSH_OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     final OfferQueue<IndexedRange> ranges;
     final OfferQueue<MergedSegment> merges;
 
@@ -28,18 +31,24 @@ final class CopySharing {
 
     private final Peers peers;
     private final SegmentExchange exchange;
+    private final RangeDelegation delegation;
     private final boolean enabled;
 
     private List<String> replicaNodes = List.of();
     private volatile long historyId;
-    private long flushNanos = System.nanoTime() - 2 * FLUSH_OFFER_TIMEOUT_NANOS;
+    private long requestedSeqNo = -1;
+    private long requestDeadlineNanos;
     private boolean inSync;
-    private boolean importing;
+    /** Null unless this copy imports. */
+    private @Nullable String primaryNode;
 
-    /** A returning copy receives operations only, so it imports no range that begins at or below this number. */
+    private boolean fullyReplicated;
+
+    /** A returning copy receives operations only, so it imports no file that begins at or below this number. */
     private long caughtUpSeqNo = -1;
 
-    CopySharing(ShardId shardId, Peers peers, SegmentExchange exchange, boolean enabled) {
+    CopySharing(ShardId shardId, Peers peers, SegmentExchange exchange, RangeDelegation delegation, boolean enabled) {
+        this.delegation = delegation;
         this.peers = peers;
         this.shardId = shardId;
 
@@ -61,7 +70,10 @@ final class CopySharing {
             caughtUpSeqNo = stableSeqNo;
         }
         inSync = inSyncNodes.contains(localNodeName);
-        importing = enabled && inSync && primary != null && !localPrimary;
+        IndexMetadata index = peers.getMetadata().findIndex(shardId.indexId());
+        fullyReplicated =
+                index != null && inSyncNodes.size() >= index.settings().getCopyCount();
+        primaryNode = enabled && inSync && primary != null && !localPrimary ? primary.nodeName() : null;
         replicaNodes = enabled && localPrimary
                 ? inSyncNodes.stream()
                         .filter(name -> !name.equals(localNodeName))
@@ -86,7 +98,7 @@ final class CopySharing {
     }
 
     /** Ends the index's current range, and offers it if this copy is a primary with replicas. */
-    void sealRange(OpenIndex opened) throws IOException {
+    synchronized void sealRange(OpenIndex opened) {
         ExportedSegments<IndexedRange> sealed = opened.index().sealRange();
         if (sealed != null) {
             List<String> receivers =
@@ -94,6 +106,18 @@ final class CopySharing {
             exchange.offerSegments(
                     MessageTypes.RANGE_OFFER, shardId, historyId, sealed, IndexedRange::writeTo, receivers);
         }
+    }
+
+    /** Returns the replicas that may build parts of the backlog, if this copy is a primary. */
+    List<RemoteBuilder> getRemoteBuilders(OpenIndex opened) {
+        long indexedSeqNo = opened.index().getIndexedSeqNo();
+        return isRecovering(indexedSeqNo)
+                ? List.of()
+                : delegation.getBuilders(shardId, historyId, getReceivers(opened, indexedSeqNo + 1));
+    }
+
+    synchronized boolean isInSyncWith(long otherHistoryId) {
+        return inSync && historyId == otherHistoryId;
     }
 
     /** Runs one merge, and offers the result if this copy is a primary with replicas. */
@@ -114,7 +138,7 @@ final class CopySharing {
     }
 
     synchronized void addRangeOffer(SegmentOffer<IndexedRange> offer) {
-        if (offer.historyId() == historyId && isImporting(offer.description().firstSeqNo())) {
+        if (offer.historyId() == historyId && isImporting(offer.description().lastSeqNo())) {
             ranges.addOffer(offer);
         }
     }
@@ -136,27 +160,47 @@ final class CopySharing {
         return indexedSeqNo < caughtUpSeqNo;
     }
 
+    /** Returns how far this copy must index its own operations before it can import the rest of {@code range}. */
+    synchronized long findResumeSeqNo(OpenIndex opened, IndexedRange range) {
+        return range.findResumeSeqNo(
+                Math.max(opened.index().getIndexedSeqNo(), Math.max(opened.minimumVisibleSeqNo(), caughtUpSeqNo)));
+    }
+
+    synchronized boolean isFullyReplicated() {
+        return fullyReplicated;
+    }
+
     synchronized boolean isInSync() {
         return inSync;
     }
 
-    /** A flush goes to every copy, so the primary is about to offer its last range. */
-    synchronized void expectFlushOffer() {
-        if (System.nanoTime() - flushNanos > 2 * FLUSH_OFFER_TIMEOUT_NANOS) {
-            flushNanos = System.nanoTime();
+    /** On a replica, asks the primary to offer the operations up to {@code seqNo} now, and expects that for {@code timeout}. */
+    synchronized void requestOffer(long indexedSeqNo, long seqNo, Duration timeout) {
+        if (primaryNode != null && isImporting(indexedSeqNo + 1) && seqNo > Math.max(indexedSeqNo, requestedSeqNo)) {
+            if (indexedSeqNo >= requestedSeqNo) {
+                requestDeadlineNanos = System.nanoTime() + timeout.toNanos();
+            }
+            requestedSeqNo = seqNo;
+            peers.sendMessage(
+                    primaryNode,
+                    Lane.RECOVERY,
+                    MessageTypes.OFFER_REQUEST,
+                    new WireWriter().writeShardId(shardId).writeVarLong(seqNo));
         }
     }
 
-    synchronized boolean isWaitingForFlushOffer(long indexedSeqNo) {
-        return isImporting(indexedSeqNo + 1) && System.nanoTime() - flushNanos < FLUSH_OFFER_TIMEOUT_NANOS;
+    synchronized boolean isWaitingForRequestedOffer(long indexedSeqNo) {
+        return isImporting(indexedSeqNo + 1)
+                && indexedSeqNo < requestedSeqNo
+                && System.nanoTime() - requestDeadlineNanos < 0;
     }
 
     synchronized boolean isWaitingForMerge() {
-        return importing && merges.isWaiting();
+        return primaryNode != null && merges.isWaiting();
     }
 
     private boolean isImporting(long firstSeqNo) {
-        return importing && firstSeqNo > caughtUpSeqNo;
+        return primaryNode != null && firstSeqNo > caughtUpSeqNo;
     }
 
     /** Segments that were built from compacted history lack documents that another copy may still show. */

@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.search.index.OperationSource;
+import io.seqstore.search.index.RangeRequest;
 import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.IndexingRules;
 import io.seqstore.search.mapping.Mapping;
@@ -18,6 +19,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -25,6 +28,7 @@ import java.util.stream.LongStream;
 /** Presents a copy's stable history and the current metadata of its index to the search module. */
 record HistorySource(History history, Supplier<IndexMetadata> metadata) implements OperationSource {
     private static final int READ_BYTES = 256 << 10;
+    private static final int MAX_CHECKPOINT_DELAY_MILLIS = 200;
     private static final int MAX_CACHED_MAPPING_CHARACTERS = 8 << 20;
 
     /** Keyed by JSON, so that the indices of one template share one parsed mapping. */
@@ -43,6 +47,16 @@ record HistorySource(History history, Supplier<IndexMetadata> metadata) implemen
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
         return history.readOverlappingBatches(fromSeqNo, toSeqNo, READ_BYTES);
+    }
+
+    /** Returns whether every operation of {@code range} is readable. A replica's checkpoint trails the primary's briefly. */
+    boolean waitForOperations(RangeRequest range) {
+        for (int millis = 0;
+                millis < MAX_CHECKPOINT_DELAY_MILLIS && history.getStableCheckpoint() < range.lastSeqNo();
+                millis++) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
+        return history.getStableCheckpoint() >= range.lastSeqNo() && history.getCompactedSeqNo() < range.firstSeqNo();
     }
 
     @Override

@@ -3,9 +3,11 @@ package io.seqstore.node.indexing;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
+import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
@@ -27,9 +29,13 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /** Per tick. A brief overestimate, such as the void range of a promotion, then does not delay writes. */
     private static final double MAX_RATIO_INCREASE = 0.2;
 
+    /** Per tick. The estimate drops whenever a task ends, and writers that were released at once would overshoot. */
+    private static final double MAX_RATIO_DECREASE = 0.025;
+
     private final IndexingSettings settings;
     private final Peers peers;
     private final SegmentExchange exchange;
+    private final RangeDelegation delegation;
     private final IndexingPool pool;
     private final Map<ShardId, CopyIndexer> indexers = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -45,6 +51,9 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
                 pool.getTransferExecutor(),
                 offer -> handleOffer(offer, CopySharing::addRangeOffer),
                 offer -> handleOffer(offer, CopySharing::addMergeOffer));
+        delegation = new RangeDelegation(peers, pool, exchange, settings.threadCount(), this::getIndexer);
+        peers.getTransport()
+                .registerHandler(MessageTypes.OFFER_REQUEST, message -> handleOfferRequest(message.getPayload()));
         timer.scheduleWithFixedDelay(this::handleTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -84,7 +93,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         HistorySource source = new HistorySource(
                 copy.history(),
                 () -> peers.getMetadata().getIndex(copy.shardId().indexId()));
-        CopySharing sharing = new CopySharing(copy.shardId(), peers, exchange, settings.shareSegments());
+        CopySharing sharing = new CopySharing(copy.shardId(), peers, exchange, delegation, settings.shareSegments());
         sharing.updateRole(copy.history().getStableCheckpoint());
         CopyIndexer indexer = new CopyIndexer(directory, source, settings, pool, sharing);
         copy.history().setDerivedData(indexer);
@@ -128,22 +137,37 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         }
     }
 
+    private void handleOfferRequest(WireReader request) {
+        CopyIndexer indexer = indexers.get(request.readShardId());
+        if (indexer != null) {
+            indexer.offerOperations(request.readVarLong());
+        }
+    }
+
     private void handleTick() {
         DoubleSummaryStatistics overdueNanos =
                 indexers.values().stream().mapToDouble(CopyIndexer::handleTick).summaryStatistics();
         double drainNanos = Math.max(overdueNanos.getMax(), overdueNanos.getSum() / settings.threadCount());
         double ratio = drainNanos / (double) Math.max(1, settings.backlogLimit().toNanos());
-        double maxRatio = backlogRatio + MAX_RATIO_INCREASE;
-        backlogRatio = Math.min(ratio, maxRatio);
+        double previousRatio = backlogRatio;
+        backlogRatio =
+                Math.min(1, Math.clamp(ratio, previousRatio - MAX_RATIO_DECREASE, previousRatio + MAX_RATIO_INCREASE));
         exchange.expireOffers();
+        delegation.sampleUtilization();
         pool.setCatchingUp(!indexers.values().stream().allMatch(CopyIndexer::isInSync));
     }
 
     private <T> CompletableFuture<T> callIndexer(ShardId shardId, Function<CopyIndexer, CompletableFuture<T>> call) {
+        return CompletableFuture.completedFuture(shardId)
+                .thenApply(this::getIndexer)
+                .thenCompose(call);
+    }
+
+    private CopyIndexer getIndexer(ShardId shardId) {
         CopyIndexer indexer = indexers.get(shardId);
-        return indexer != null
-                ? call.apply(indexer)
-                : CompletableFuture.failedFuture(
-                        StoreException.ofUnavailableShard("this node has no open copy of shard " + shardId));
+        if (indexer == null) {
+            throw StoreException.ofUnavailableShard("this node has no open copy of shard " + shardId);
+        }
+        return indexer;
     }
 }

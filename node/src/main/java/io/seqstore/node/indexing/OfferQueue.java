@@ -46,7 +46,7 @@ final class OfferQueue<T> {
     /** Makes the only attempt to import {@code offer}. {@code importer} returns whether the offer was usable. */
     void importOffer(SegmentOffer<T> offer, IOFunction<SegmentBytesSource, Boolean> importer) throws IOException {
         try {
-            if (importer.apply((file, target) -> exchange.fetchFile(offer, file, target))) {
+            if (importer.apply((file, target) -> exchange.fetchFile(offer.nodeName(), offer.shardId(), file, target))) {
                 restartTimeout();
             }
         } finally {

@@ -1,8 +1,12 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.search.index.ExportedSegments;
 import io.seqstore.search.index.IndexResources;
+import io.seqstore.search.index.IndexedRange;
+import io.seqstore.search.index.RangeRequest;
 import io.seqstore.search.index.ShardIndex;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.lucene.util.IOUtils;
@@ -38,6 +42,14 @@ record OpenIndex(ShardIndex index, long minimumVisibleSeqNo) {
                 compactedSeqNo);
         index.close();
         return open(directory, source, resources, true);
+    }
+
+    ExportedSegments<IndexedRange> buildRange(RangeRequest range) {
+        try {
+            return index.buildRange(range);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** After a restart the index can be ahead of the lazily persisted checkpoint, and its hits could not be fetched. */

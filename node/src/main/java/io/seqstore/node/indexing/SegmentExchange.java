@@ -63,38 +63,46 @@ final class SegmentExchange implements AutoCloseable {
             long historyId,
             ExportedSegments<T> segments,
             BiConsumer<T, WireWriter> encoder,
-            List<String> receivers)
-            throws IOException {
+            List<String> receivers) {
         if (receivers.isEmpty()) {
-            segments.close();
+            IOUtils.closeWhileHandlingException(segments);
             return;
         }
-        openOffers.add(new OpenOffer(shardId, segments, System.nanoTime() + OFFER_LIFETIME.toNanos()));
-        WireWriter message = new WireWriter()
-                .writeVarInt(SegmentData.FORMAT_VERSION)
-                .writeShardId(shardId)
-                .writeLong(historyId);
+        serveSegments(shardId, segments, OFFER_LIFETIME);
+        WireWriter message = createMessage(shardId, historyId);
         encoder.accept(segments.getDescription(), message);
         receivers.forEach(nodeName -> peers.sendMessage(nodeName, Lane.RECOVERY, messageType, message));
     }
 
+    /** Takes over {@code segments}, and lets other nodes fetch them for {@code lifetime}. */
+    void serveSegments(ShardId shardId, ExportedSegments<?> segments, Duration lifetime) {
+        openOffers.add(new OpenOffer(shardId, segments, System.nanoTime() + lifetime.toNanos()));
+    }
+
+    static WireWriter createMessage(ShardId shardId, long historyId) {
+        return new WireWriter()
+                .writeVarInt(SegmentData.FORMAT_VERSION)
+                .writeShardId(shardId)
+                .writeLong(historyId);
+    }
+
     /** Blocks until the file is copied. Throws a status 503 error if the offering node does not deliver it. */
-    void fetchFile(SegmentOffer<?> offer, SegmentFile file, OutputStream target) throws IOException {
+    void fetchFile(String nodeName, ShardId shardId, SegmentFile file, OutputStream target) throws IOException {
         for (int offset = 0; offset < file.sizeBytes(); offset += CHUNK_BYTES) {
             int length = Math.min(CHUNK_BYTES, file.sizeBytes() - offset);
             WireWriter request = new WireWriter()
-                    .writeShardId(offer.shardId())
+                    .writeShardId(shardId)
                     .writeString(file.info().fileName())
                     .writeVarInt(offset)
                     .writeVarInt(length);
             try {
                 WireReader chunk = peers.sendRequest(
-                                offer.nodeName(), Lane.RECOVERY, MessageTypes.SEGMENT_CHUNK, request, CHUNK_TIMEOUT)
+                                nodeName, Lane.RECOVERY, MessageTypes.SEGMENT_CHUNK, request, CHUNK_TIMEOUT)
                         .join();
                 target.write(chunk.getBuffer(), chunk.skipBytes(length), length);
             } catch (CompletionException e) {
                 throw StoreException.ofUnavailableShard(
-                        "node [" + offer.nodeName() + "] did not send " + file + ": " + e.getCause());
+                        "node [" + nodeName + "] did not send " + file + ": " + e.getCause());
             }
         }
     }

@@ -14,6 +14,8 @@ public final class MessageTypes {
     public static final int RANGE_OFFER = 90;
     public static final int MERGE_OFFER = 91;
     public static final int SEGMENT_CHUNK = 92;
+    public static final int BUILD_RANGE = 93;
+    public static final int OFFER_REQUEST = 94;
 
     private MessageTypes() {}
 }

@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.mapping.DynamicField;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,25 @@ public record IndexedRange(
         List<SegmentFile> files,
         long[] deletedSeqNos,
         List<DynamicField> dynamicFields) {
+
+    /** Returns the lowest number from {@code indexedSeqNo} on after which an index can continue with whole files. */
+    public long findResumeSeqNo(long indexedSeqNo) {
+        return files.stream()
+                .map(SegmentFile::info)
+                .filter(info -> info.firstSeqNo() <= indexedSeqNo)
+                .mapToLong(SegmentInfo::lastSeqNo)
+                .reduce(Math.max(indexedSeqNo, firstSeqNo - 1), Math::max);
+    }
+
+    /** Omits the files up to a result of {@link #findResumeSeqNo}. Their deletions stay, since repeating one is harmless. */
+    IndexedRange resumeAfter(long seqNo) {
+        return new IndexedRange(
+                seqNo + 1,
+                lastSeqNo,
+                files.stream().filter(file -> file.info().firstSeqNo() > seqNo).toList(),
+                deletedSeqNos,
+                dynamicFields);
+    }
 
     public static IndexedRange readFrom(WireReader reader) {
         long firstSeqNo = reader.readVarLong();

@@ -1,7 +1,6 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.StoreException;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.MergeSelector;
 import io.seqstore.search.index.segment.SegmentInfo;
@@ -96,19 +95,32 @@ public final class ShardIndex implements Closeable {
 
     /** Indexes the operations up to {@code toSeqNo} and makes them visible to later views. */
     public void indexOperations(long toSeqNo) throws IOException {
-        indexOperations(toSeqNo, 1);
+        indexOperations(toSeqNo, 1, List.of());
     }
 
-    /** As {@link #indexOperations(long)}, but accepts smaller segments in order to use {@code threadCount} threads. */
-    public void indexOperations(long toSeqNo, int threadCount) throws IOException {
-        if (toSeqNo <= store.peekSnapshot().maxSeqNo) {
+    /** As {@link #indexOperations(long)}, but accepts smaller segments in order to use {@code threadCount} local threads and {@code remotes}. */
+    public void indexOperations(long toSeqNo, int threadCount, List<RemoteBuilder> remotes) throws IOException {
+        if (toSeqNo <= getIndexedSeqNo()) {
             return;
         }
+        RangeRequest range = new RangeRequest(getIndexedSeqNo() + 1, toSeqNo, getDynamicFields());
         try (SegmentReferences references = new SegmentReferences()) {
-            RangeIndexer.Result result =
-                    rangeIndexer.indexRange(store.peekSnapshot(), toSeqNo, threadCount, references);
-            appendSegments(
-                    result.segments(), result.deletedSeqNos().toArray(), toSeqNo, result.dynamicFields(), references);
+            appendSegments(rangeIndexer.indexRange(range, threadCount, remotes, references), toSeqNo, references);
+        }
+    }
+
+    /** Builds segments for another copy, from history that is not compacted in the range. This index does not change. */
+    public ExportedSegments<IndexedRange> buildRange(RangeRequest request) throws IOException {
+        try (SegmentReferences references = new SegmentReferences()) {
+            RangeIndexer.Result result = rangeIndexer.indexPart(request, references);
+            rangeIndexer.deleteFiles(result.segments());
+            IndexedRange range = new IndexedRange(
+                    request.firstSeqNo(),
+                    request.lastSeqNo(),
+                    result.segments().stream().map(SegmentFile::of).toList(),
+                    result.deletedSeqNos().toArray(),
+                    result.dynamicFields());
+            return new ExportedSegments<>(range, result.segments());
         }
     }
 
@@ -117,24 +129,19 @@ public final class ShardIndex implements Closeable {
      * if the range does not continue this index. A failure of {@code files} leaves the index unchanged.
      */
     public boolean importRange(IndexedRange range, SegmentBytesSource files) throws IOException {
-        if (range.firstSeqNo() != store.peekSnapshot().maxSeqNo + 1
-                || Collections.indexOfSubList(range.dynamicFields(), store.peekSnapshot().dynamicFields) != 0) {
+        long indexedSeqNo = getIndexedSeqNo();
+        if (indexedSeqNo >= range.lastSeqNo()
+                || range.findResumeSeqNo(indexedSeqNo) != indexedSeqNo
+                || Collections.indexOfSubList(range.dynamicFields(), getDynamicFields()) != 0) {
             return false;
         }
-        List<SegmentLeaf> segments = new ArrayList<>();
         try (SegmentReferences references = new SegmentReferences()) {
-            for (SegmentFile file : range.files()) {
-                segments.add(references.addReference(
-                        directory.addSegment(file.info(), target -> files.copyFile(file, target))));
-            }
-            appendSegments(segments, range.deletedSeqNos(), range.lastSeqNo(), range.dynamicFields(), references);
-            return true;
-        } catch (StoreException e) {
-            for (SegmentLeaf segment : segments) {
-                directory.deleteFile(segment.getInfo().fileName());
-            }
-            throw e;
+            appendSegments(
+                    rangeIndexer.fetchRange(range.resumeAfter(indexedSeqNo), files, references),
+                    range.lastSeqNo(),
+                    references);
         }
+        return true;
     }
 
     public long getUnsealedOperationCount() {
@@ -180,20 +187,16 @@ public final class ShardIndex implements Closeable {
         store.close();
     }
 
-    private void appendSegments(
-            List<SegmentLeaf> added,
-            long[] deletedSeqNos,
-            long maxSeqNo,
-            List<DynamicField> dynamicFields,
-            SegmentReferences references)
+    private void appendSegments(RangeIndexer.Result added, long maxSeqNo, SegmentReferences references)
             throws IOException {
+        long[] deletedSeqNos = added.deletedSeqNos().toArray();
         Arrays.sort(deletedSeqNos);
         store.replaceSnapshot(deletedSeqNos, current -> {
             List<SegmentLeaf> segments = new ArrayList<>(current.segments);
-            segments.addAll(added);
+            segments.addAll(added.segments());
             segments.replaceAll(
                     segment -> references.addReference(segment.withDeletions(segment.findDocuments(deletedSeqNos))));
-            return new IndexSnapshot(segments, maxSeqNo, dynamicFields, source);
+            return new IndexSnapshot(segments, maxSeqNo, added.dynamicFields(), source);
         });
     }
 }

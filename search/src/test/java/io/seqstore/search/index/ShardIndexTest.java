@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
@@ -10,6 +11,7 @@ import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.IndexingRules;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,17 +19,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,15 +168,61 @@ class ShardIndexTest {
                 }
                 try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
                     primary.getMerger().forceMerge();
-                    if (round % 3 == 2) {
-                        replica.indexOperations(sealed.getDescription().firstSeqNo());
+                    IndexedRange range = sealed.getDescription();
+                    if (round % 3 != 0) {
+                        replica.indexOperations(random.nextLong(range.firstSeqNo(), range.lastSeqNo()));
                     }
-                    assertThat(importRange(sealed, replica)).isEqualTo(round % 3 != 2);
+                    long resumeSeqNo = range.findResumeSeqNo(replica.getIndexedSeqNo());
+                    if (resumeSeqNo > replica.getIndexedSeqNo()) {
+                        assertThat(importRange(sealed, replica)).isFalse();
+                        replica.indexOperations(resumeSeqNo);
+                    }
+                    assertThat(importRange(sealed, replica)).isEqualTo(resumeSeqNo < range.lastSeqNo());
                 }
                 replica.indexOperations(history.getMaxSeqNo());
                 replica.getMerger().mergeSegments();
                 assertLiveDocuments(replica);
             }
+        }
+    }
+
+    @Test
+    void usesThePartsThatAReplicaBuildsAndIndexesTheOthers() throws IOException {
+        Map<String, ExportedSegments<IndexedRange>> built = new ConcurrentHashMap<>();
+        AtomicInteger requestCount = new AtomicInteger();
+        try (ShardIndex primary = openIndex("primary");
+                ShardIndex replica = openIndex("replica")) {
+            RemoteBuilder unreliableReplica = new RemoteBuilder() {
+                @Override
+                public IndexedRange buildRange(RangeRequest request) {
+                    if (requestCount.incrementAndGet() % 2 == 0) {
+                        throw StoreException.ofUnavailableShard("busy");
+                    }
+                    ExportedSegments<IndexedRange> part = assertDoesNotThrow(() -> replica.buildRange(request));
+                    part.getDescription()
+                            .files()
+                            .forEach(file -> built.put(file.info().fileName(), part));
+                    return part.getDescription();
+                }
+
+                @Override
+                public void copyFile(SegmentFile file, OutputStream target) throws IOException {
+                    createBytesSource(built.get(file.info().fileName())).copyFile(file, target);
+                }
+            };
+
+            primary.indexOperations(appendOperations(5_000), 2, List.of(unreliableReplica));
+            primary.indexOperations(appendOperations(20_000), 2, List.of(unreliableReplica));
+
+            assertLiveDocuments(primary);
+            assertThat(listFiles("primary"))
+                    .anyMatch(file -> built.containsKey(file.getFileName().toString()));
+            assertThat(listFiles("replica")).isEmpty();
+            try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
+                assertThat(importRange(sealed, replica)).isTrue();
+            }
+            assertLiveDocuments(replica);
+            IOUtils.close(Set.copyOf(built.values()));
         }
     }
 

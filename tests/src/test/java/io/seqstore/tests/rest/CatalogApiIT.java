@@ -32,8 +32,9 @@ class CatalogApiIT extends SharedCluster {
 
     @Test
     void checksMappingUpdatesAgainstDynamicFields() {
-        first.sendRequest("POST /dynamic/_doc {'text':'Two words','object':{'a':1},'mixed':1}");
-        first.sendRequest("POST /dynamic/_doc {'mixed':1.5}");
+        first.sendRequest("PUT /dynamic {'settings':{'number_of_shards':2}}");
+        first.sendRequest("POST /dynamic/_doc?routing=a {'text':'Two words','object':{'a':1},'mixed':1}");
+        first.sendRequest("POST /dynamic/_doc?routing=a {'mixed':1.5}");
         String update = "PUT /dynamic/_mapping {'properties':{%s}}";
         second.checkError(update.formatted("'text':{'type':'keyword'}"), 400, "from type [text] to [keyword]");
         second.checkError(update.formatted("'object':{'type':'long'}"), 400, "from type [object] to [long]");

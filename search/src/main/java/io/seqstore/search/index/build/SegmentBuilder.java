@@ -23,6 +23,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     private final Map<String, FieldBuilder> fields = new LinkedHashMap<>();
     private final long memoryLimitBytes;
     private int documentCount;
+    private long totalSourceBytes;
 
     public SegmentBuilder(long memoryLimitBytes) {
         this.memoryLimitBytes = memoryLimitBytes;
@@ -44,6 +45,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     @Override
     public void startSource(int sourceBytes) {
+        totalSourceBytes += sourceBytes;
         if (sourceBytes > memoryLimitBytes / MAX_EXPANSION_FACTOR && !LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
             LARGE_DOCUMENT_LOCK.lock();
         }
@@ -57,6 +59,10 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     /** Returns the number of finished documents, which is also the number of the current one. */
     public int getDocumentCount() {
         return documentCount;
+    }
+
+    public long getSourceBytes() {
+        return totalSourceBytes;
     }
 
     /** Returns the used fraction of the memory limit. Writing needs about as much memory again as collecting. */

@@ -4,6 +4,7 @@ import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.TermCursor;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterSortedNumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.TermsEnum;
@@ -18,7 +19,7 @@ final class DocValuesAdapters {
         if (field.isSingleValued()) {
             return DocValues.singleton(cursor);
         }
-        return new SortedNumericDocValues() {
+        return new FilterSortedNumericDocValues(DocValues.singleton(cursor)) {
             @Override
             public int docValueCount() {
                 return cursor.getValueCount();
@@ -27,31 +28,6 @@ final class DocValuesAdapters {
             @Override
             public long nextValue() {
                 return cursor.readNextValue();
-            }
-
-            @Override
-            public int docID() {
-                return cursor.docID();
-            }
-
-            @Override
-            public int nextDoc() {
-                return cursor.nextDoc();
-            }
-
-            @Override
-            public int advance(int target) {
-                return cursor.advance(target);
-            }
-
-            @Override
-            public boolean advanceExact(int target) {
-                return cursor.advanceExact(target);
-            }
-
-            @Override
-            public long cost() {
-                return cursor.cost();
             }
         };
     }

@@ -4,9 +4,11 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.simulator.cluster.NodeProcess;
 import io.seqstore.simulator.cluster.Scheduler;
+import io.seqstore.simulator.cluster.SimulatedClient;
 import io.seqstore.simulator.cluster.SimulatedCluster;
 import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNetwork;
@@ -15,19 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Injects faults while requests are in flight, and again shortly after promotions and admissions. Each seed enables
- * only some kinds, so that rare combinations of a few kinds occur often.
- */
+/** Injects and later undoes faults. Each seed enables only some kinds, so that rare combinations of a few occur often. */
 final class RandomFaults {
-    private static final long MAX_FAULT_MILLIS = 6_000;
-
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SimulatedController controller;
-    private final RandomWorkload workload;
     private final List<Kind> enabledKinds = new ArrayList<>();
-    private int remainingFaultCount;
+    private final long maxFaultMillis;
+    private boolean repaired;
 
     private enum Kind {
         KILL,
@@ -50,54 +47,45 @@ final class RandomFaults {
         QUORUM_LOSS,
         HANDOFF,
         RELOCATION,
-        REPLICA_COUNT_CHANGE
+        REPLICA_COUNT_CHANGE,
+        STALLED_LINK,
+        STALLED_CONTROLLER_LINK,
+        CLOSED_CONNECTION,
+        SLOW_TASKS,
+        COMPACTION,
+        DRAIN,
+        NODE_REMOVAL,
+        FORCED_PROMOTION
     }
 
-    RandomFaults(SimulatedCluster cluster, RandomWorkload workload, int faultCount) {
+    RandomFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.controller = cluster.getController();
-        this.workload = workload;
-        remainingFaultCount = faultCount;
-        enabledKinds.add(scheduler.drawElement(List.of(Kind.KILL, Kind.FALSE_SUSPICION, Kind.STALE_METADATA)));
-        for (int remaining = scheduler.getRandom().nextInt(1, 7); remaining > 0; remaining--) {
+        maxFaultMillis = scheduler.drawElement(List.of(200, 1_000, 6_000));
+        enabledKinds.add(
+                scheduler.drawElement(List.of(Kind.KILL, Kind.FALSE_SUSPICION, Kind.STALE_METADATA, Kind.HANDOFF)));
+        for (int remaining = scheduler.getRandom().nextInt(2, 9); remaining > 0; remaining--) {
             enabledKinds.add(scheduler.drawElement(List.of(Kind.values())));
-        }
-        double followUpProbability = scheduler.drawElement(List.of(0.0, 0.2, 0.5));
-        controller.addShardListener((previous, shard) -> {
-            if (shard.inSyncVersion() != previous.inSyncVersion() && scheduler.drawBoolean(followUpProbability)) {
-                scheduleFault(shard.shardId());
-            }
-        });
-    }
-
-    boolean hasRemainingFaults() {
-        return remainingFaultCount > 0;
-    }
-
-    /** Schedules a burst of requests with a fault in its midst. */
-    void scheduleFault(ShardId shardId) {
-        if (hasRemainingFaults()) {
-            remainingFaultCount--;
-            int spanMillis = scheduler.drawElement(List.of(4, 15, 60));
-            workload.scheduleBurst(shardId, spanMillis);
-            scheduler.scheduleEvent(scheduler.getRandom().nextInt(spanMillis + 10), () -> injectFault(shardId));
         }
     }
 
     /** Ends all faults and starts every node. A process that an injected error may have damaged is restarted. */
     void repairCluster() {
+        repaired = true;
         cluster.getNetwork().setConditions(SimulatedNetwork.Conditions.RELIABLE);
         cluster.getNetwork().unblockAllLinks();
         controller.setQuorum(true);
+        controller.setBatchMillis(0);
         setReplicaCount(cluster.getSpec().replicaCount());
         for (SimulatedNode node : cluster.getNodes()) {
+            controller.commitCommand(new Command.SetDraining(node.getName(), false));
             node.repairDisk();
             if (node.isMediaDamaged()) {
                 node.eraseDisk();
             }
             NodeProcess process = node.findProcess();
-            if (process != null && process.areFailuresExpected()) {
+            if (process != null && process.needsRestart()) {
                 node.killProcess();
             }
             node.startProcess();
@@ -105,10 +93,11 @@ final class RandomFaults {
         }
     }
 
-    private void injectFault(ShardId shardId) {
-        String primaryNode = cluster.getShard(shardId).primaryNode();
-        SimulatedNode node =
-                primaryNode != null && scheduler.drawBoolean(0.5) ? cluster.getNode(primaryNode) : drawNode();
+    /** Injects one of the enabled faults, or starts {@code node} if it is not running. */
+    void injectFault(ShardId shardId, SimulatedNode node) {
+        if (repaired || !cluster.hasIndex()) {
+            return;
+        }
         String name = node.getName();
         NodeProcess process = node.findProcess();
         if (process == null) {
@@ -161,7 +150,7 @@ final class RandomFaults {
                 if (controller.hasQuorum()) {
                     stopAndRestart(node, () -> node.restoreDiskImage(true));
                 }
-                drawNode().saveDiskImage();
+                cluster.getNodes().forEach(SimulatedNode::saveDiskImage);
             }
             case SLOW_DISK -> {
                 node.setSyncMillis(scheduler.drawElement(List.of(30, 300, 2_500)));
@@ -171,11 +160,14 @@ final class RandomFaults {
             case CORRUPTION -> process.reportCorruption(shardId);
             case FLIPPED_BYTE -> {
                 node.flipRandomByte("");
-                if (scheduler.drawBoolean(0.5)) {
-                    stopAndRestart(node, node::killProcess);
+                if (scheduler.drawBoolean(0.6)) {
+                    stopAndRestart(node, scheduler.drawBoolean(0.5) ? node::killProcess : node::cutPower);
                 }
             }
-            case CLOCK_JUMP -> node.setClockOffsetMillis(scheduler.getRandom().nextLong(-3_600_000, 3_600_000));
+            case CLOCK_JUMP -> {
+                node.setClockOffsetMillis(scheduler.getRandom().nextLong(-3_600_000, 3_600_000));
+                controller.setClockOffsetMillis(scheduler.getRandom().nextLong(-3_600_000, 3_600_000));
+            }
             case QUORUM_LOSS -> {
                 controller.setQuorum(false);
                 controller.restoreFromSnapshot();
@@ -185,11 +177,41 @@ final class RandomFaults {
                 setReplicaCount(scheduler.getRandom().nextInt(4));
                 scheduleUndo(() -> setReplicaCount(cluster.getSpec().replicaCount()));
             }
+            case STALLED_LINK ->
+                stallOneWay(
+                        name,
+                        scheduler.drawBoolean(0.3)
+                                ? SimulatedClient.ADDRESS
+                                : drawNode().getName());
+            case STALLED_CONTROLLER_LINK -> stallOneWay(name, SimulatedController.ADDRESS);
+            case CLOSED_CONNECTION -> cluster.getNodes().forEach(peer -> peer.closeConnection(name));
+            case SLOW_TASKS -> {
+                node.setTaskDelayMillis(2_000);
+                scheduleUndo(() -> node.setTaskDelayMillis(0));
+            }
+            case COMPACTION -> process.compactCopy(shardId);
+            case DRAIN -> {
+                controller.submitCommand(new Command.SetDraining(name, true));
+                controller.submitCommand(
+                        new Command.MoveCopy(shardId, name, drawNode().getName()));
+                scheduleUndo(() -> controller.submitCommand(new Command.SetDraining(name, false)));
+            }
+            case NODE_REMOVAL -> {
+                stopAsOperator(node);
+                controller.commitCommand(new Command.RemoveNode(name));
+            }
+            case FORCED_PROMOTION -> {
+                ShardMetadata shard = cluster.getShard(shardId);
+                if (shard.findInSyncCopy(name) == null && shard.primaryTerm() > 0) {
+                    shard.inSyncCopies().forEach(member -> stopAsOperator(cluster.getNode(member.nodeName())));
+                    controller.commitCommand(new Command.PromoteStaleCopy(shardId, shard.historyId(), name));
+                }
+            }
             case HANDOFF ->
-                controller.commitCommand(
+                controller.submitCommand(
                         new Command.MovePrimary(shardId, drawNode().getName()));
             case RELOCATION ->
-                controller.commitCommand(
+                controller.submitCommand(
                         new Command.MoveCopy(shardId, name, drawNode().getName()));
         }
     }
@@ -197,9 +219,14 @@ final class RandomFaults {
     private void setReplicaCount(int replicaCount) {
         MetadataChange change = new MetadataChange.UpdateSettings(
                 cluster.getShardIds().getFirst().indexId(),
-                Map.of(IndexSettings.NUMBER_OF_REPLICAS.key(), String.valueOf(replicaCount)),
+                Map.of(
+                        IndexSettings.NUMBER_OF_REPLICAS.key(),
+                        String.valueOf(replicaCount),
+                        IndexSettings.MIN_IN_SYNC_COPIES.key(),
+                        String.valueOf(
+                                Math.min(replicaCount + 1, cluster.getSpec().minInSyncCopies()))),
                 List.of());
-        controller.commitCommand(new Command.Transaction(scheduler.getRandom().nextLong(), List.of(change)));
+        controller.submitCommand(new Command.Transaction(scheduler.getRandom().nextLong(), List.of(change)));
     }
 
     private SimulatedNode drawNode() {
@@ -223,8 +250,25 @@ final class RandomFaults {
         scheduleUndo(cluster.getNetwork().blockLink(right, left));
     }
 
+    private void stopAsOperator(SimulatedNode node) {
+        stopAndRestart(node, node::killProcess);
+        controller.setNodeState(node.getName(), NodeState.ABSENT);
+    }
+
+    private void stallOneWay(String left, String right) {
+        boolean forward = scheduler.drawBoolean(0.5);
+        cluster.getNetwork().stallLink(forward ? left : right, forward ? right : left, drawFaultMillis());
+    }
+
     private void scheduleUndo(Runnable undo) {
-        scheduler.scheduleEvent(
-                Math.max(scheduler.drawMillis(MAX_FAULT_MILLIS), scheduler.drawMillis(MAX_FAULT_MILLIS)), undo);
+        scheduler.scheduleEvent(drawFaultMillis(), () -> {
+            if (!repaired) {
+                undo.run();
+            }
+        });
+    }
+
+    private long drawFaultMillis() {
+        return Math.max(scheduler.drawMillis(maxFaultMillis), scheduler.drawMillis(maxFaultMillis));
     }
 }

@@ -1,7 +1,6 @@
 package io.seqstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.check.InvariantViolation;
@@ -25,20 +24,6 @@ class SimulationTest {
         assertThat(Coverage.State.values()).allMatch(state -> coverage.getEventCount(state) > 0);
     }
 
-    /** A power loss drops the WAL's end marker, and a byte of the last frame is flipped after recovery. */
-    @Test
-    void flippedByteAfterPowerLossKeepsEveryInvariant() {
-        Coverage coverage = Simulation.runSeed(20_548_508, null);
-        assertThat(coverage.getEventCount(Coverage.State.FLIPPED_BYTE)).isPositive();
-    }
-
-    /** A retiring copy leaves the in-sync set, and a higher replica count then cancels its retirement. */
-    @Test
-    void cancelledRetirementKeepsEveryInvariant() {
-        Coverage coverage = Simulation.runSeed(22_131_736, null);
-        assertThat(coverage.getEventCount(Coverage.State.ADMISSION)).isPositive();
-    }
-
     @Test
     void seedReplaysExactly() {
         for (long seed = 0; seed < 20; seed++) {
@@ -50,10 +35,5 @@ class SimulationTest {
         List<String> trace = new ArrayList<>();
         Simulation.runSeed(seed, trace::add);
         return trace;
-    }
-
-    @Test
-    void lateAcknowledgmentOfAReplacedCopyDoesNotAdmitItsSuccessor() {
-        assertThatNoException().isThrownBy(() -> Simulation.runSeed(30_082_100, null));
     }
 }

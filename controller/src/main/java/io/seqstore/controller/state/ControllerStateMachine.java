@@ -58,6 +58,9 @@ public final class ControllerStateMachine {
     public Outcome applyCommands(long nowMillis, List<? extends Command> commands) {
         boolean clockMovedBack = nowMillis < timeMillis;
         timeMillis = nowMillis;
+        if (clockMovedBack) {
+            nodes.clampStateTimes(nowMillis);
+        }
         List<CommandResult> results = new ArrayList<>(commands.size());
         for (Command command : commands) {
             try {

@@ -102,6 +102,15 @@ final class NodeRegistry {
         }
     }
 
+    /** Restarts the absences that begin after {@code nowMillis}, so that a clock that moved back delays no rebuild. */
+    void clampStateTimes(long nowMillis) {
+        for (NodeMetadata node : editor.getMetadata().getNodes()) {
+            if (!node.isReachable() && node.stateSinceMillis() > nowMillis) {
+                editor.putNode(node.withState(node.state(), nowMillis));
+            }
+        }
+    }
+
     void recordLogPosition(Command.RecordLogPosition command) {
         NodeMetadata node = editor.getMetadata().findNode(command.nodeName());
         if (node != null && node.incarnation() == command.incarnation()) {

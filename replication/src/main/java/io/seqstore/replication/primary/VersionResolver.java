@@ -40,6 +40,7 @@ final class VersionResolver {
     private final WriteResults results;
     private final List<StagedOperation> stagedOperations = new ArrayList<>();
     private final Map<String, StagedOperation> stagedById;
+    private final Map<String, Integer> lastRecoveredIndexById = new HashMap<>();
     private final BitSet answeredItems = new BitSet();
     private final SourceReader requestReader = new SourceReader();
     private final SourceReader historyReader = new SourceReader();
@@ -94,6 +95,9 @@ final class VersionResolver {
                 if (batch.getRequestId(index).equals(request.getRequestId())) {
                     recoverResult(batch.getOperation(index), batch.getTerm());
                     answeredItems.set(batch.getItemIndex(index));
+                    if (!batch.hasGeneratedId(index)) {
+                        lastRecoveredIndexById.put(batch.getId(index), batch.getItemIndex(index));
+                    }
                 }
             }
         }
@@ -115,7 +119,7 @@ final class VersionResolver {
     private void recoverResult(Operation operation, long term) {
         WriteItem item = request.getItem(operation.itemIndex());
         boolean internal = item.versionType() == VersionType.INTERNAL;
-        if (item.action() == WriteAction.CREATE || (internal && operation.version() == 1)) {
+        if (item.action() == WriteAction.CREATE) {
             setStoredResult(operation, term, false);
         } else if (item.ifSeqNo() != Operation.NO_SEQ_NO || (internal && item.action() == WriteAction.DELETE)) {
             setStoredResult(operation, term, true);
@@ -141,6 +145,11 @@ final class VersionResolver {
         String id = item.id();
         if (id == null) {
             stageOperation(itemIndex, item, null, null);
+            return;
+        }
+        if (executedBefore && lastRecoveredIndexById.getOrDefault(id, -1) > itemIndex) {
+            failWithUnknownOutcome(
+                    itemIndex, "the result of the first attempt was lost, and a later item wrote the document");
             return;
         }
         StagedOperation staged = stagedById.get(id);

@@ -30,6 +30,7 @@ public final class ReplicaRole implements Role {
         SnapshotReceiver snapshotReceiver;
 
         boolean reportDue;
+        long lastProbeId;
         RangeSet acknowledgedSlots = new RangeSet();
         long acknowledgedPersistedCheckpoint = -1;
 
@@ -162,6 +163,10 @@ public final class ReplicaRole implements Role {
                 applyAnnouncement(checkpoint.globalCheckpoint(), checkpoint.retentionFloor());
             case ToReplica.Probe probe -> {
                 applyAnnouncement(probe.globalCheckpoint(), probe.retentionFloor());
+                if (probe.probeId() > current.lastProbeId) {
+                    current.lastProbeId = probe.probeId();
+                    log.setRetentionFloor(probe.retentionFloor());
+                }
                 log.persistState();
                 // Earlier acknowledgments may have been lost, so the next one repeats everything.
                 current.acknowledgedSlots = new RangeSet();
@@ -197,9 +202,12 @@ public final class ReplicaRole implements Role {
     }
 
     private void applyAnnouncement(long globalCheckpoint, long retentionFloor) {
-        announcedGlobalCheckpoint = Math.max(announcedGlobalCheckpoint, globalCheckpoint);
+        // The floor can fall as well as rise, so only a higher checkpoint or probe id shows that it is not outdated.
+        if (globalCheckpoint > announcedGlobalCheckpoint) {
+            announcedGlobalCheckpoint = globalCheckpoint;
+            log.setRetentionFloor(retentionFloor);
+        }
         log.advanceGlobalCheckpoint(announcedGlobalCheckpoint);
-        log.setRetentionFloor(retentionFloor);
     }
 
     /** Makes a range equal to the primary's: resend, keep, then roll back the rest. */

@@ -15,36 +15,41 @@ import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.replication.range.RangeSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Passes calls to a production store, and checks everything that enters it against the {@link ShardModel}. */
 public final class CheckedStore implements CopyStore {
     private final CopyStore store;
-    private final ShardModel model;
+    private final LongFunction<ShardModel> modelsByHistoryId;
     private final Coverage coverage;
     private final int window;
     private final SourceReader reader = new SourceReader();
     private final NavigableMap<Long, Long> logPositionsBySeqNo = new TreeMap<>();
     private final RangeSet voidedSlots = new RangeSet();
     private final NavigableMap<Long, Long> firstSeqNosByUnsyncedPosition = new TreeMap<>();
+    private ShardModel model;
     private long globalCheckpoint;
     private @Nullable CopyStatus lastStatus;
 
-    public CheckedStore(CopyStore store, ShardModel model, Coverage coverage, int window) {
+    public CheckedStore(CopyStore store, LongFunction<ShardModel> modelsByHistoryId, Coverage coverage, int window) {
         this.store = store;
-        this.model = model;
+        this.modelsByHistoryId = modelsByHistoryId;
+        model = modelsByHistoryId.apply(store.getState().historyId());
         this.coverage = coverage;
         this.window = window;
     }
 
     /** Checks the whole content after recovery, creation or a file copy. */
     public void checkLoadedContent() {
+        model = modelsByHistoryId.apply(store.getState().historyId());
         lastStatus = null;
         firstSeqNosByUnsyncedPosition.clear();
         logPositionsBySeqNo.clear();
@@ -158,6 +163,11 @@ public final class CheckedStore implements CopyStore {
 
     @Override
     public long appendState(long term, long historyId, long retentionFloor) {
+        if (historyId != store.getState().historyId()) {
+            model = modelsByHistoryId.apply(historyId);
+            model.inheritOperations(readStableOperations(0, globalCheckpoint, new HashMap<>()), globalCheckpoint);
+            store.getTailBatches().forEach(batch -> recordBatch(batch, 0));
+        }
         return store.appendState(term, historyId, retentionFloor);
     }
 
@@ -221,8 +231,15 @@ public final class CheckedStore implements CopyStore {
         if (model.isAbandoned() || fromSeqNo > toSeqNo) {
             return;
         }
-        NavigableMap<Long, OperationRecord> operations = new TreeMap<>();
         Map<OperationRecord, Long> previousSeqNos = new LinkedHashMap<>();
+        NavigableMap<Long, OperationRecord> operations = readStableOperations(fromSeqNo, toSeqNo, previousSeqNos);
+        model.recordStable(fromSeqNo, toSeqNo, store.getUnreplayableSeqNo(), operations);
+        previousSeqNos.forEach(model::checkPreviousSeqNo);
+    }
+
+    private NavigableMap<Long, OperationRecord> readStableOperations(
+            long fromSeqNo, long toSeqNo, Map<OperationRecord, Long> previousSeqNos) {
+        NavigableMap<Long, OperationRecord> operations = new TreeMap<>();
         for (Batch batch : readBatches(fromSeqNo, toSeqNo, Integer.MAX_VALUE)) {
             for (int index = batch.findCeilingIndex(fromSeqNo);
                     index < batch.getOperationCount() && batch.getSeqNo(index) <= toSeqNo;
@@ -232,7 +249,6 @@ public final class CheckedStore implements CopyStore {
                 previousSeqNos.put(operation, batch.getPreviousSeqNo(index));
             }
         }
-        model.recordStable(fromSeqNo, toSeqNo, store.getUnreplayableSeqNo(), operations);
-        previousSeqNos.forEach(model::checkPreviousSeqNo);
+        return operations;
     }
 }

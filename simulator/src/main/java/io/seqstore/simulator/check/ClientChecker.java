@@ -1,6 +1,7 @@
 package io.seqstore.simulator.check;
 
 import static io.seqstore.simulator.check.InvariantViolation.checkRule;
+import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.VersionType;
@@ -9,12 +10,13 @@ import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.replication.port.StoredOperation;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the answers that clients of one shard receive. A document's operations linearize in sequence order, so each
@@ -33,24 +35,18 @@ public final class ClientChecker {
         this.coverage = coverage;
     }
 
-    /** Returns whether an internally versioned item stores an operation. Simulated updates are upserts. */
-    static boolean wouldStore(WriteItem item, long liveSeqNo) {
-        return (item.ifSeqNo() < 0 || item.ifSeqNo() == liveSeqNo)
-                && switch (item.action()) {
-                    case CREATE -> liveSeqNo < 0;
-                    case DELETE -> liveSeqNo >= 0 || item.versionType() != VersionType.INTERNAL;
-                    case INDEX, UPDATE -> true;
-                };
-    }
-
     /** Returns the check for the results of a write that begins now. */
     public Consumer<WriteResults> beginWrite(WriteRequest request) {
         model.recordRequest(request);
-        long[] minimumSeqNos = new long[request.getItemCount()];
-        Arrays.setAll(minimumSeqNos, index -> getObservedSeqNo(request.getId(index)));
+        Map<String, Long> minimumSeqNosById = new HashMap<>();
+        for (int index = 0; index < request.getItemCount(); index++) {
+            minimumSeqNosById.computeIfAbsent(request.getId(index), this::getObservedSeqNo);
+        }
         return results -> {
-            for (int index = 0; index < minimumSeqNos.length && !model.isAbandoned(); index++) {
-                checkResult(request, results, index, minimumSeqNos[index]);
+            for (int index = 0; index < request.getItemCount() && !model.isAbandoned(); index++) {
+                int itemIndex = index;
+                minimumSeqNosById.computeIfPresent(
+                        request.getId(index), (_, seqNo) -> checkResult(request, results, itemIndex, seqNo));
             }
         };
     }
@@ -76,9 +72,14 @@ public final class ClientChecker {
                     model.getCommittedVersions(id).contains(operation),
                     "P7: a get showed an operation that can be rolled back",
                     operation));
-            long foundSeqNo = found.map(OperationRecord::seqNo).orElse(-1L);
+
             checkRule(
-                    observeVersion(id, minimumSeqNo, liveSeqNo -> liveSeqNo == foundSeqNo),
+                    observeVersion(
+                                    id,
+                                    minimumSeqNo,
+                                    current -> found.equals(
+                                            Optional.ofNullable(current).filter(WriteSemantics::isLive)))
+                            .isPresent(),
                     "P3: a get was stale",
                     id,
                     found,
@@ -96,7 +97,8 @@ public final class ClientChecker {
                 acknowledgedSeqNo);
     }
 
-    private void checkResult(WriteRequest request, WriteResults results, int index, long minimumSeqNo) {
+    /** Returns the version at which the item is linearized, which later items on its document must not precede. */
+    private long checkResult(WriteRequest request, WriteResults results, int index, long minimumSeqNo) {
         String id = request.getId(index);
         WriteItem item = request.getItem(index);
         OperationRecord.ItemKey key = new OperationRecord.ItemKey(request.getRequestId(), index);
@@ -118,24 +120,34 @@ public final class ClientChecker {
                     key,
                     stamped);
             checkRule(seqNo > minimumSeqNo, "P7: a write was ordered before an earlier one", stamped, minimumSeqNo);
+            model.checkOutcome(
+                    item, requireNonNull(stamped), outcome == WriteOutcome.UPDATED || outcome == WriteOutcome.DELETED);
             model.recordAcknowledged(seqNo);
             observedSeqNosById.merge(id, seqNo, Math::max);
+            return seqNo;
         } else {
             coverage.countState(Coverage.State.RESULT_WITHOUT_OPERATION);
             model.recordNotApplied(key);
-            boolean explained = observeVersion(
+            OptionalLong explainingSeqNo = observeVersion(
                     id,
                     minimumSeqNo,
-                    liveSeqNo -> outcome == WriteOutcome.NOOP
-                            ? liveSeqNo == seqNo
-                            : item.versionType() != VersionType.INTERNAL || !wouldStore(item, liveSeqNo));
+                    current -> outcome == WriteOutcome.NOOP
+                            ? current != null
+                                    && current.seqNo() == seqNo
+                                    && WriteSemantics.computeSource(request, index, current) == null
+                            : !WriteSemantics.meetsConditions(item, current)
+                                    || (current == null
+                                            && item.versionType() != VersionType.INTERNAL
+                                            && model.isVersionUncertain(null)));
             checkRule(
-                    explained,
+                    explainingSeqNo.isPresent(),
                     "P7: no stable, current version explains a result that stores nothing",
                     item,
                     outcome,
                     minimumSeqNo);
+            return explainingSeqNo.getAsLong();
         }
+        return minimumSeqNo;
     }
 
     private static boolean hasStored(WriteResults results, int index) {
@@ -144,18 +156,19 @@ public final class ClientChecker {
                 && results.getSeqNo(index) >= 0;
     }
 
-    /** Finds the oldest committed state at or after {@code minimumSeqNo} whose live sequence number, or -1, explains an answer. */
-    private boolean observeVersion(String id, long minimumSeqNo, LongPredicate explainsAnswer) {
-        if (minimumSeqNo < 0 && explainsAnswer.test(-1)) {
-            return true;
+    /** Finds the oldest committed state at or after {@code minimumSeqNo} that explains an answer. */
+    private OptionalLong observeVersion(
+            String id, long minimumSeqNo, Predicate<@Nullable OperationRecord> explainsAnswer) {
+        if (minimumSeqNo < 0 && explainsAnswer.test(null)) {
+            return OptionalLong.of(-1);
         }
         for (OperationRecord version : model.getCommittedVersions(id)) {
-            if (version.seqNo() >= minimumSeqNo && explainsAnswer.test(version.deleted() ? -1 : version.seqNo())) {
+            if (version.seqNo() >= minimumSeqNo && explainsAnswer.test(version)) {
                 observedSeqNosById.merge(id, version.seqNo(), Math::max);
-                return true;
+                return OptionalLong.of(version.seqNo());
             }
         }
-        return false;
+        return OptionalLong.empty();
     }
 
     private long getObservedSeqNo(String id) {

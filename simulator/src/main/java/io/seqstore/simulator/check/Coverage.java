@@ -34,7 +34,9 @@ public final class Coverage {
         FLIPPED_BYTE,
         EMPTY_DISK,
         OLD_DISK,
-        FORCED_PROMOTION
+        FORCED_PROMOTION,
+        INDEX_DELETION,
+        WRITE_WITH_A_NODE_DOWN
     }
 
     public void countState(State state) {

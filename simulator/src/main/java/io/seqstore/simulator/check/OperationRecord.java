@@ -1,14 +1,15 @@
 package io.seqstore.simulator.check;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.SourceReader;
-import java.util.Arrays;
 
 /** Everything about an operation that must be the same on all copies. */
 public record OperationRecord(
-        long seqNo, long term, String id, long version, boolean deleted, ItemKey item, int sourceHash) {
+        long seqNo, long term, String id, long version, boolean deleted, ItemKey item, String source) {
     /** One item of one client request. */
     public record ItemKey(RequestId requestId, int itemIndex) {}
 
@@ -21,6 +22,6 @@ public record OperationRecord(
                 batch.getVersion(index),
                 deleted,
                 new ItemKey(batch.getRequestId(index), batch.getItemIndex(index)),
-                deleted ? 0 : Arrays.hashCode(reader.seek(batch, index).toByteArray()));
+                deleted ? "" : new String(reader.seek(batch, index).toByteArray(), ISO_8859_1));
     }
 }

@@ -1,10 +1,10 @@
 package io.seqstore.simulator.check;
 
 import static io.seqstore.simulator.check.InvariantViolation.checkRule;
-import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.VersionType;
+import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import java.util.ArrayList;
@@ -19,14 +19,15 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one history that all copies of a shard must agree on. An operation is <em>committed</em> once some copy's global
+ * The history that all copies of a shard with one {@code historyId} must agree on. An operation is <em>committed</em> once some copy's global
  * checkpoint has passed it, and rolled back if the checkpoint passed its slot without it.
  */
 public final class ShardModel {
     private final Coverage coverage;
+    private final boolean tombstonesExpire;
     private final Map<Long, OperationRecord> stampedBySeqNo = new HashMap<>();
     private final Map<TermDocument, OperationRecord> lastStampedInTerm = new HashMap<>();
-    private final Map<Long, OperationRecord> predecessorsInTerm = new HashMap<>();
+    private final Map<Long, OperationRecord> predecessors = new HashMap<>();
     private final NavigableMap<Long, OperationRecord> committedBySeqNo = new TreeMap<>();
     private final Map<String, List<OperationRecord>> committedById = new HashMap<>();
     private final Map<RequestId, WriteRequest> requests = new HashMap<>();
@@ -36,12 +37,18 @@ public final class ShardModel {
     private final Set<OperationRecord.ItemKey> settledItems = new HashSet<>();
 
     private long committedCheckpoint = -1;
+
+    /** The end of what a forced promotion took over from an abandoned history. */
+    private long inheritedCheckpoint = -1;
+
     private boolean abandoned;
 
     private record TermDocument(long term, String id) {}
 
-    public ShardModel(Coverage coverage) {
+    /** With {@code tombstonesExpire}, a write may treat a deleted document as one that never existed. */
+    public ShardModel(Coverage coverage, boolean tombstonesExpire) {
         this.coverage = coverage;
+        this.tombstonesExpire = tombstonesExpire;
     }
 
     /** Ends all checks, because an operator accepted data loss. */
@@ -55,6 +62,11 @@ public final class ShardModel {
 
     public long getCommittedCheckpoint() {
         return committedCheckpoint;
+    }
+
+    /** Returns whether a primary of this history has made a slot stable. */
+    public boolean hasStarted() {
+        return committedCheckpoint > inheritedCheckpoint;
     }
 
     public int getCommittedOperationCount() {
@@ -93,20 +105,56 @@ public final class ShardModel {
                 "P2: two operations hold one sequence number",
                 existing,
                 operation);
-        if (existing == null) {
-            OperationRecord predecessor =
-                    lastStampedInTerm.put(new TermDocument(operation.term(), operation.id()), operation);
-            if (predecessor != null) {
-                predecessorsInTerm.put(operation.seqNo(), predecessor);
+        if (existing != null) {
+            return;
+        }
+        OperationRecord predecessor =
+                lastStampedInTerm.put(new TermDocument(operation.term(), operation.id()), operation);
+        if (predecessor == null) {
+            // The window keeps a primary from stamping before the operations of earlier terms are stable.
+            for (OperationRecord version : getCommittedVersions(operation.id())) {
+                predecessor = version.seqNo() < operation.seqNo() ? version : predecessor;
             }
+        }
+        if (predecessor != null) {
+            predecessors.put(operation.seqNo(), predecessor);
+        }
+        WriteRequest request = requests.get(operation.item().requestId());
+        if (request != null) {
+            checkResolution(request, operation, predecessor);
         }
     }
 
-    void recordAcknowledged(long seqNo) {
+    /** Starts the history with the stable operations of the copy that an operator promoted. */
+    void inheritOperations(Map<Long, OperationRecord> operations, long checkpoint) {
+        stampedBySeqNo.putAll(operations);
+        operations.values().forEach(this::commitOperation);
+        committedCheckpoint = checkpoint;
+        inheritedCheckpoint = checkpoint;
+    }
+
+    /** Returns whether a primary may act on another version than {@code current}: an expired or an inherited tombstone's. */
+    boolean isVersionUncertain(@Nullable OperationRecord current) {
+        return current == null ? inheritedCheckpoint >= 0 : current.deleted() && tombstonesExpire;
+    }
+
+    /** Checks whether a result is right to say that the document {@code existed} before {@code operation}. */
+    void checkOutcome(WriteItem item, OperationRecord operation, boolean existed) {
+        OperationRecord predecessor = predecessors.get(operation.seqNo());
+        // An unconditional write can be linearized with or without a predecessor that was rolled back.
+        boolean unconditional = item.versionType() != VersionType.INTERNAL
+                || (item.action() == WriteAction.INDEX && item.ifSeqNo() < 0);
         checkRule(
-                seqNo > committedCheckpoint || committedBySeqNo.containsKey(seqNo),
-                "P1: a rolled-back write was acknowledged",
-                findStamped(seqNo));
+                existed == WriteSemantics.isLive(predecessor)
+                        || (unconditional && predecessor != null && isRolledBack(predecessor.seqNo())),
+                "P7: a result has the wrong outcome",
+                item,
+                operation,
+                predecessor);
+    }
+
+    void recordAcknowledged(long seqNo) {
+        checkRule(!isRolledBack(seqNo), "P1: a rolled-back write was acknowledged", findStamped(seqNo));
         acknowledgedSeqNos.add(seqNo);
     }
 
@@ -153,7 +201,7 @@ public final class ShardModel {
                 ? -1
                 : versions.get(index - 1).seqNo();
         checkRule(
-                previousSeqNo == expectedSeqNo,
+                previousSeqNo == expectedSeqNo || operation.seqNo() <= inheritedCheckpoint,
                 "a stable operation names the wrong predecessor",
                 operation,
                 previousSeqNo,
@@ -166,43 +214,55 @@ public final class ShardModel {
                 "P2: a stable operation was never stamped",
                 operation);
         checkRule(
-                settledItems.add(operation.item()),
+                settleItem(operation.item()),
                 "P7: an item took effect twice, or after it was reported as not applied",
                 operation);
         List<OperationRecord> versions = committedById.computeIfAbsent(operation.id(), _ -> new ArrayList<>());
-        OperationRecord predecessor = predecessorsInTerm.get(operation.seqNo());
-        checkConditions(operation, predecessor != null || versions.isEmpty() ? predecessor : versions.getLast());
+        OperationRecord predecessor = predecessors.get(operation.seqNo());
+
         // A rolled-back write that this one built on has taken effect, in the sense of linearizability.
         while (predecessor != null && !committedBySeqNo.containsKey(predecessor.seqNo())) {
             coverage.countState(Coverage.State.DEPENDENT_WRITE_SURVIVED_ROLLBACK);
             checkRule(
-                    settledItems.add(predecessor.item()),
+                    settleItem(predecessor.item()),
                     "P7: a write built on an item reported as not applied",
                     operation,
                     predecessor);
-            predecessor = predecessorsInTerm.get(predecessor.seqNo());
+            predecessor = predecessors.get(predecessor.seqNo());
         }
         versions.add(operation);
         committedBySeqNo.put(operation.seqNo(), operation);
     }
 
-    private void checkConditions(OperationRecord operation, @Nullable OperationRecord predecessor) {
-        WriteItem item = requireNonNull(requests.get(operation.item().requestId()))
-                .getItem(operation.item().itemIndex());
-        long liveSeqNo = predecessor == null || predecessor.deleted() ? -1 : predecessor.seqNo();
+    /** Returns false if the item was settled before. A request from before a forced promotion has no guarantee. */
+    private boolean settleItem(OperationRecord.ItemKey item) {
+        return settledItems.add(item) || !requests.containsKey(item.requestId());
+    }
+
+    private boolean isRolledBack(long seqNo) {
+        return seqNo <= committedCheckpoint && !committedBySeqNo.containsKey(seqNo);
+    }
+
+    private void checkResolution(
+            WriteRequest request, OperationRecord operation, @Nullable OperationRecord predecessor) {
+        int itemIndex = operation.item().itemIndex();
+        WriteItem item = request.getItem(itemIndex);
         checkRule(
-                ClientChecker.wouldStore(item, liveSeqNo),
+                WriteSemantics.meetsConditions(item, isVersionUncertain(predecessor) ? null : predecessor),
                 "P7: a write ignored its condition",
                 item,
                 operation,
                 predecessor);
-        boolean incremented = operation.version() == (predecessor == null ? 1 : predecessor.version() + 1);
-        // Versions start again once a tombstone is compacted.
         checkRule(
-                incremented
-                        || (liveSeqNo < 0 && operation.version() == 1)
-                        || item.versionType() != VersionType.INTERNAL,
+                operation.version() == WriteSemantics.computeVersion(item, predecessor)
+                        || (isVersionUncertain(predecessor) && (predecessor == null || operation.version() == 1)),
                 "P7: a write has the wrong version",
+                operation,
+                predecessor);
+        checkRule(
+                operation.id().equals(request.getId(itemIndex))
+                        && operation.source().equals(WriteSemantics.computeSource(request, itemIndex, predecessor)),
+                "P7: a write stored the wrong document",
                 operation,
                 predecessor);
     }

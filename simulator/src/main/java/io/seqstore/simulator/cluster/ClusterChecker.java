@@ -1,6 +1,7 @@
 package io.seqstore.simulator.cluster;
 
 import static io.seqstore.simulator.check.InvariantViolation.checkRule;
+import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.InSyncCopy;
@@ -35,9 +36,12 @@ public final class ClusterChecker {
         this.cluster = cluster;
     }
 
-    /** Returns whether some in-sync copy still has the disk with which it was admitted. */
+    /** Returns whether an in-sync copy on a running node still has the disk with which it was admitted. */
     public boolean hasSurvivingCopy(ShardMetadata shard) {
-        return shard.inSyncCopies().stream().anyMatch(this::hasSurvived);
+        return !isForcedPromotionPending(shard)
+                && shard.inSyncCopies().stream()
+                        .anyMatch(member -> hasSurvived(member)
+                                && cluster.getNode(member.nodeName()).findProcess() != null);
     }
 
     /** Returns whether a shard has all its copies in sync, with every checkpoint at the primary's highest slot. */
@@ -93,16 +97,13 @@ public final class ClusterChecker {
     void checkFileCopy(ShardId shardId, String nodeName) {
         cluster.getCoverage().countState(Coverage.State.FILE_COPY);
         boolean justified = cluster.getSpec().retentionMillis() < ClusterSpec.UNLIMITED_MILLIS
-                || cluster.getModel(shardId).isAbandoned()
                 || !intactCopies.contains(new CopyKey(shardId, nodeName));
         checkRule(justified, "P5: a copy took a file copy within the retention window", shardId, nodeName);
     }
 
     void recordDiskLoss(String nodeName) {
         intactCopies.removeIf(key -> key.nodeName().equals(nodeName));
-        lostIncarnationsByNode.put(
-                nodeName,
-                cluster.getController().getMetadata().getNode(nodeName).incarnation());
+        lostIncarnationsByNode.put(nodeName, cluster.getController().getIncarnation(nodeName));
     }
 
     void recordFilesDeleted(ShardId shardId, String nodeName) {
@@ -115,25 +116,23 @@ public final class ClusterChecker {
                 && node.isMediaDamaged()
                 && member.incarnation() < node.getProcess().getIncarnation();
         checkRule(
-                !wasIntact
-                        || member == null
-                        || failedRecovery
-                        || cluster.getModel(shardId).isAbandoned(),
+                !wasIntact || member == null || failedRecovery || isForcedPromotionPending(requireNonNull(shard)),
                 "P1: the files of an in-sync copy were deleted",
                 nodeName,
                 shard);
     }
 
     void onShardChanged(ShardMetadata previous, ShardMetadata shard) {
+        if (shard.historyId() != previous.historyId()) {
+            cluster.getCoverage().countState(Coverage.State.FORCED_PROMOTION);
+            cluster.getModel(shard.shardId(), previous.historyId()).abandonHistory();
+            intactCopies.removeIf(key -> key.shardId().equals(shard.shardId()));
+        }
         checkInSyncCopies(shard);
         for (InSyncCopy member : shard.inSyncCopies()) {
             // A delayed admission can name an incarnation whose files have been replaced since.
             if (hasSurvived(member)
-                    && member.incarnation()
-                            == cluster.getController()
-                                    .getMetadata()
-                                    .getNode(member.nodeName())
-                                    .incarnation()) {
+                    && member.incarnation() == cluster.getController().getIncarnation(member.nodeName())) {
                 intactCopies.add(new CopyKey(shard.shardId(), member.nodeName()));
             }
             countStateIf(
@@ -170,6 +169,11 @@ public final class ClusterChecker {
         if (condition) {
             cluster.getCoverage().countState(state);
         }
+    }
+
+    /** If the promoted node crashes in this state, the operator has to repeat the command. */
+    private boolean isForcedPromotionPending(ShardMetadata shard) {
+        return shard.historyId() > 1 && !cluster.getModel(shard.shardId()).hasStarted();
     }
 
     private boolean hasSurvived(InSyncCopy member) {

@@ -40,6 +40,8 @@ public final class NodeProcess {
     private boolean syncScheduled;
     private boolean paused;
     private boolean failuresExpected;
+    private boolean corruptionReported;
+    private boolean stopping;
     private boolean logFailed;
 
     /** One uninterrupted piece of the process's work. An {@link IOException} is a failure of the WAL. */
@@ -81,7 +83,16 @@ public final class NodeProcess {
 
     /** Returns whether a fault was injected that may fail copies until the next restart. */
     public boolean areFailuresExpected() {
-        return failuresExpected || node.isMediaDamaged();
+        return failuresExpected || corruptionReported || node.isMediaDamaged();
+    }
+
+    /** Returns whether the process is stopping, or a copy may have failed in a way that a primary cannot repair. */
+    public boolean needsRestart() {
+        return failuresExpected || stopping;
+    }
+
+    void markStopping() {
+        stopping = true;
     }
 
     public long getMetadataVersion() {
@@ -99,7 +110,7 @@ public final class NodeProcess {
 
     /** Reports a copy as corrupt, as a scrub would. */
     public void reportCorruption(ShardId shardId) {
-        expectFailures();
+        corruptionReported = true;
         runOnHost(target -> target.failCopy(shardId, new CorruptDataException("injected corruption")));
     }
 
@@ -168,7 +179,7 @@ public final class NodeProcess {
         scheduleSync(target);
     }
 
-    private boolean isRunning() {
+    boolean isRunning() {
         return equals(node.findProcess());
     }
 

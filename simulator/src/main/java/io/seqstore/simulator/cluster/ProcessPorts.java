@@ -22,11 +22,11 @@ import io.seqstore.replication.port.Outbox;
 import io.seqstore.simulator.check.CheckedStore;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.check.InvariantViolation;
+import io.seqstore.simulator.check.WriteSemantics;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StoredCopy;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +56,9 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
         this.storage = storage;
     }
 
-    /** An update replaces the source with its body, and is a no-op if they are equal. */
     HostPorts toHostPorts() {
         return new HostPorts(
-                this, this, this, this, this, (_, source, body) -> Arrays.equals(source, body) ? null : body, this);
+                this, this, this, this, this, (_, source, body) -> WriteSemantics.applyUpdate(source, body), this);
     }
 
     @Nullable
@@ -132,10 +131,11 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     @Override
     public void sendMessage(String nodeName, ShardMessage message) {
         SimulatedNode receiver = cluster.getNode(nodeName);
+        var envelope = new SimulatedNetwork.Envelope(node.getName(), nodeName, message);
+        cluster.getStageListener().onStage(envelope.getKind(), message.shardId(), node.getName(), nodeName);
         cluster.getNetwork()
                 .sendShardMessage(
-                        new SimulatedNetwork.Envelope(node.getName(), nodeName, message),
-                        decoded -> receiver.runOnHost(host -> host.onMessage(node.getName(), decoded)));
+                        envelope, decoded -> receiver.runOnHost(host -> host.onMessage(node.getName(), decoded)));
     }
 
     @Override
@@ -164,11 +164,13 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
         CheckedStore checkedStore = (CheckedStore) store;
         openStores.put(shardId, checkedStore);
         checkedStore.checkLoadedContent();
+        reportStage("OPENED", shardId);
     }
 
     @Override
     public void onCopyClosed(ShardId shardId, CloseReason reason) {
         openStores.remove(shardId);
+        reportStage(reason.name(), shardId);
         if (reason == CloseReason.REPLACED) {
             cluster.getChecker().checkFileCopy(shardId, node.getName());
         }
@@ -178,7 +180,7 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
         storedCopies.put(shardId, copy);
         return new CheckedStore(
                 copy,
-                cluster.getModel(shardId),
+                historyId -> cluster.getModel(shardId, historyId),
                 cluster.getCoverage(),
                 cluster.getSpec().limits().window());
     }
@@ -190,10 +192,13 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     }
 
     private void scheduleStep(NodeProcess.Step step) {
-        scheduler.scheduleEvent(scheduler.drawMillis(4L * node.getSyncMillis()), () -> process.runStep(step));
+        scheduler.scheduleEvent(
+                scheduler.drawMillis(4L * node.getSyncMillis() + node.getTaskDelayMillis()),
+                () -> process.runStep(step));
     }
 
     private void submitRequest(ControllerRequest request) {
+        reportStage(request.command().getClass().getSimpleName(), request.shardId());
         controllerRequests.add(request);
         sendToController(request);
     }
@@ -203,6 +208,10 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
                 .sendMessage(
                         node.getName(),
                         SimulatedController.ADDRESS,
-                        () -> cluster.getController().commitCommand(request.command()));
+                        () -> cluster.getController().submitCommand(request.command()));
+    }
+
+    private void reportStage(String stage, ShardId shardId) {
+        cluster.getStageListener().onStage(stage, shardId, node.getName(), node.getName());
     }
 }

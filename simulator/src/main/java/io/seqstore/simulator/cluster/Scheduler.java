@@ -79,7 +79,8 @@ public final class Scheduler {
         long deadlineMillis = nowMillis + timeoutMillis;
         while (!condition.getAsBoolean()) {
             if (events.isEmpty() || events.element().timeMillis() > deadlineMillis) {
-                nowMillis = deadlineMillis;
+                nowMillis = Math.max(nowMillis, deadlineMillis); // The condition may itself run events.
+
                 return false;
             }
             Event event = events.remove();

@@ -11,6 +11,7 @@ import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
@@ -26,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Clients with their coordinators, which run the production retry logic and reach both sides of any partition. Every
@@ -43,9 +45,11 @@ public final class SimulatedClient {
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
-    private final Map<ShardId, ClientChecker> checkers = new HashMap<>();
+    private final Map<ShardModel, ClientChecker> checkers = new HashMap<>();
     private final Set<Coordinator> coordinators = new LinkedHashSet<>();
     private final NavigableMap<Long, ClusterMetadata> metadataByCommitMillis = new TreeMap<>();
+    private final Map<Reply<?>, NodeProcess> processesByRead = new HashMap<>();
+    private double wrongClockProbability;
     private long attemptTimeoutMillis = 3_000;
     private long maxMetadataLagMillis;
     private long firstRequestMillis = -1;
@@ -62,8 +66,17 @@ public final class SimulatedClient {
         maxMetadataLagMillis = newMaxMetadataLagMillis;
     }
 
-    public boolean hasPendingWrites() {
-        return !coordinators.isEmpty();
+    /** Sets the probability that a request id has a timestamp in 1970. */
+    public void setWrongClockProbability(double probability) {
+        wrongClockProbability = probability;
+    }
+
+    /** Returns whether a write, or a read whose process still runs, has no answer. */
+    public boolean hasPendingRequests() {
+        processesByRead
+                .entrySet()
+                .removeIf(read -> read.getKey().isDone() || !read.getValue().isRunning());
+        return !coordinators.isEmpty() || !processesByRead.isEmpty();
     }
 
     /** Builds a request of {@code items}, each with a unique source except that all updates have the same body. */
@@ -78,7 +91,9 @@ public final class SimulatedClient {
             builder.addItem(item, source.getBytes(UTF_8));
         }
         RequestId requestId = RequestId.generate(
-                scheduler.getWallClockMillis(),
+                scheduler.drawBoolean(wrongClockProbability)
+                        ? scheduler.getNowMillis()
+                        : scheduler.getWallClockMillis(),
                 scheduler.getRandom(),
                 shardId.shardNumber(),
                 cluster.getSpec().shardCount());
@@ -97,15 +112,13 @@ public final class SimulatedClient {
     /** Reads from the copy on {@code node}. A node that is not running never answers. */
     public Reply<Optional<StoredOperation>> sendGet(SimulatedNode node, ShardId shardId, String id) {
         Reply<Optional<StoredOperation>> reply = new Reply<>(getChecker(shardId).beginGet(id));
-        node.runOnHost(host -> host.get(shardId, id, reply));
-        return reply;
+        return sendRead(node, reply, host -> host.get(shardId, id, reply));
     }
 
     /** Passes the barrier of a search on {@code node}. */
     public Reply<Long> sendBarrier(SimulatedNode node, ShardId shardId) {
         Reply<Long> reply = new Reply<>(getChecker(shardId).beginBarrier());
-        node.runOnHost(host -> host.passReadBarrier(shardId, reply));
-        return reply;
+        return sendRead(node, reply, host -> host.passReadBarrier(shardId, reply));
     }
 
     void publishMetadata(ClusterMetadata metadata) {
@@ -113,22 +126,29 @@ public final class SimulatedClient {
         scheduler.scheduleEvent(1, () -> List.copyOf(coordinators).forEach(Coordinator::advanceRetry));
     }
 
+    private <T> Reply<T> sendRead(SimulatedNode node, Reply<T> reply, Consumer<ShardHost> read) {
+        node.runOnHost(read.andThen(_ -> processesByRead.put(reply, node.getProcess())));
+        return reply;
+    }
+
     private ClientChecker getChecker(ShardId shardId) {
         return checkers.computeIfAbsent(
-                shardId, _ -> new ClientChecker(cluster.getModel(shardId), cluster.getCoverage()));
+                cluster.getModel(shardId), model -> new ClientChecker(model, cluster.getCoverage()));
     }
 
     private final class Coordinator implements WriteRetry.Driver {
         private final ShardId shardId;
         private final WriteRequest request;
         private final Reply<WriteResults> reply;
+        private final ClientChecker checker;
         private final WriteRetry retry;
         private final long metadataLagMillis = scheduler.drawMillis(maxMetadataLagMillis);
 
         Coordinator(ShardId shardId, WriteRequest request) {
             this.shardId = shardId;
             this.request = request;
-            reply = new Reply<>(getChecker(shardId).beginWrite(request));
+            checker = getChecker(shardId);
+            reply = new Reply<>(checker.beginWrite(request));
             retry = new WriteRetry(shardId, scheduler.getNowMillis() + REQUEST_TIMEOUT_MILLIS, this);
         }
 
@@ -165,6 +185,9 @@ public final class SimulatedClient {
         public void complete(WriteResults results) {
             coordinators.remove(this);
             reply.onSuccess(results);
+            if (!cluster.hasIndex()) {
+                return;
+            }
             ShardModel model = cluster.getModel(shardId);
             if (!model.isAbandoned() && results.getSeqNo(0) > model.getCommittedCheckpoint() + 1) {
                 cluster.getCoverage().countState(Coverage.State.ACKNOWLEDGED_ABOVE_GAP);
@@ -176,7 +199,7 @@ public final class SimulatedClient {
         public void fail(StoreException failure) {
             coordinators.remove(this);
             if (!retry.mayHaveExecuted()) {
-                getChecker(shardId).recordRefusal(request);
+                checker.recordRefusal(request);
             }
             reply.onFailure(failure);
         }

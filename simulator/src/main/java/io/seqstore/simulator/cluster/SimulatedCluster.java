@@ -32,8 +32,17 @@ public final class SimulatedCluster {
     private final Coverage coverage = new Coverage();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, SimulatedNode> nodesByName = new HashMap<>();
-    private final Map<ShardId, ShardModel> models = new HashMap<>();
+    private final Map<HistoryKey, ShardModel> models = new HashMap<>();
     private List<ShardId> shardIds = List.of();
+    private StageListener stageListener = (_, _, _, _) -> {};
+
+    private record HistoryKey(ShardId shardId, long historyId) {}
+
+    /** Observes the steps of the protocol. */
+    public interface StageListener {
+        /** {@code stage} names a kind of message, controller command or file event, between two nodes or on one. */
+        void onStage(String stage, ShardId shardId, String nodeName, String peerName);
+    }
 
     private SimulatedCluster(ClusterSpec spec, Scheduler scheduler) {
         this.spec = spec;
@@ -102,8 +111,27 @@ public final class SimulatedCluster {
         return controller.getMetadata().getShard(shardId);
     }
 
+    /** Returns the model of the shard's current history. */
     public ShardModel getModel(ShardId shardId) {
-        return models.computeIfAbsent(shardId, _ -> new ShardModel(coverage));
+        return getModel(shardId, getShard(shardId).historyId());
+    }
+
+    ShardModel getModel(ShardId shardId, long historyId) {
+        return models.computeIfAbsent(
+                new HistoryKey(shardId, historyId),
+                _ -> new ShardModel(coverage, spec.gcDeletesMillis() < ClusterSpec.UNLIMITED_MILLIS));
+    }
+
+    public boolean hasIndex() {
+        return controller.getMetadata().findIndex(INDEX_NAME) != null;
+    }
+
+    public void setStageListener(StageListener listener) {
+        stageListener = listener;
+    }
+
+    StageListener getStageListener() {
+        return stageListener;
     }
 
     public ClusterSpec getSpec() {

@@ -32,14 +32,17 @@ public final class SimulatedController {
     private final Map<String, Long> lastHeartbeatMillisByNode = new HashMap<>();
     private final List<BiConsumer<ShardMetadata, ShardMetadata>> shardListeners = new ArrayList<>();
     private ControllerStateMachine stateMachine = new ControllerStateMachine();
+    private final List<Command> queuedCommands = new ArrayList<>();
     private boolean hasQuorum = true;
+    private long batchMillis;
+    private long clockOffsetMillis;
 
     SimulatedController(SimulatedCluster cluster, Scheduler scheduler) {
         this.cluster = cluster;
         this.scheduler = scheduler;
         scheduler.scheduleRepeatedly(HEARTBEAT_MILLIS, () -> {
             cluster.getNodes().forEach(this::exchangeHeartbeat);
-            if (stateMachine.computeNextDeadlineMillis() <= scheduler.getWallClockMillis()) {
+            if (stateMachine.computeNextDeadlineMillis() <= scheduler.getWallClockMillis() + clockOffsetMillis) {
                 commitCommand(new Command.Tick());
             }
             return true;
@@ -56,6 +59,32 @@ public final class SimulatedController {
 
     public void setQuorum(boolean available) {
         hasQuorum = available;
+    }
+
+    /** Returns the node's registered incarnation, or 0. */
+    public long getIncarnation(String nodeName) {
+        NodeMetadata node = getMetadata().findNode(nodeName);
+        return node == null ? 0 : node.incarnation();
+    }
+
+    public void setBatchMillis(long millis) {
+        batchMillis = millis;
+    }
+
+    public void setClockOffsetMillis(long millis) {
+        clockOffsetMillis = millis;
+    }
+
+    /** Commits {@code command} within the batch time, in one log entry with the others of that time. */
+    public void submitCommand(Command command) {
+        if (batchMillis == 0) {
+            commitCommand(command);
+            return;
+        }
+        queuedCommands.add(command);
+        if (queuedCommands.size() == 1) {
+            scheduler.scheduleEvent(scheduler.drawMillis(batchMillis), () -> commitCommand(new Command.Tick()));
+        }
     }
 
     /** Adds a listener for the old and new state of each changed shard. */
@@ -80,15 +109,18 @@ public final class SimulatedController {
 
     /** Returns the command's value, or nothing if it failed or there is no quorum. */
     public OptionalLong commitCommand(Command command) {
+        queuedCommands.add(command);
+        List<Command> commands = List.copyOf(queuedCommands);
+        queuedCommands.clear();
         if (!hasQuorum) {
             return OptionalLong.empty();
         }
         ClusterMetadata previous = getMetadata();
         ControllerStateMachine.Outcome outcome =
-                stateMachine.applyCommands(scheduler.getWallClockMillis(), List.of(command));
+                stateMachine.applyCommands(scheduler.getWallClockMillis() + clockOffsetMillis, commands);
         MetadataDelta delta = outcome.delta();
         if (delta != null) {
-            scheduler.traceEvent(ADDRESS, command, delta.changedShards());
+            scheduler.traceEvent(ADDRESS, commands, delta.changedShards());
             for (ShardMetadata shard : delta.changedShards()) {
                 ShardMetadata previousShard = previous.findShard(shard.shardId());
                 if (previousShard != null) {
@@ -98,7 +130,7 @@ public final class SimulatedController {
             cluster.getNodes().forEach(this::publishMetadata);
             cluster.getClient().publishMetadata(getMetadata());
         }
-        CommandResult result = outcome.results().getFirst();
+        CommandResult result = outcome.results().getLast();
         return result.failure() == null ? OptionalLong.of(result.value()) : OptionalLong.empty();
     }
 

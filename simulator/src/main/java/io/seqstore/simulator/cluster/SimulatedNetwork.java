@@ -2,30 +2,58 @@ package io.seqstore.simulator.cluster;
 
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Delays, reorders, loses and duplicates messages, blocks one-way links, and lets scripted tests hold chosen messages. */
 public final class SimulatedNetwork {
+    private static final int MAX_DELAY_MILLIS = 3_000;
+    private static final int RECENT_MESSAGE_COUNT = 12;
+
     private final Scheduler scheduler;
     private final List<Link> blockedLinks = new ArrayList<>();
     private final List<Runnable> heldDeliveries = new ArrayList<>();
+    private final Map<Link, Long> stallEndMillisByLink = new HashMap<>();
+    private final Map<Link, ArrayDeque<Runnable>> recentMessagesByLink = new HashMap<>();
+    private final Map<String, Boolean> slownessByKind = new HashMap<>();
     private Conditions conditions = Conditions.RELIABLE;
     private Predicate<Envelope> holdFilter = _ -> false;
     private @Nullable Link heldLink;
     private long shardMessageCount;
 
-    /** A message takes 1 ms plus up to {@code jitterMillis}; with {@code longDelayProbability} it takes up to 3 s more. */
+    /**
+     * A message takes 1 ms plus up to {@code jitterMillis}.
+     *
+     * @param longDelayProbability that a message takes up to 3 s more
+     * @param slowKindProbability that most messages of one kind take that long
+     * @param replayProbability that the start of a term or session on a link delivers recent messages of the link again
+     */
     public record Conditions(
-            int jitterMillis, double lossProbability, double duplicateProbability, double longDelayProbability) {
-        public static final Conditions RELIABLE = new Conditions(0, 0, 0, 0);
+            int jitterMillis,
+            double lossProbability,
+            double duplicateProbability,
+            double longDelayProbability,
+            double slowKindProbability,
+            double replayProbability) {
+        public static final Conditions RELIABLE = new Conditions(0, 0, 0, 0, 0, 0);
     }
 
     /** A replication message in transit. */
-    public record Envelope(String sender, String receiver, ShardMessage message) {}
+    public record Envelope(String sender, String receiver, ShardMessage message) {
+        String getKind() {
+            return message.payload() instanceof ToReplica.Replicate replicate
+                    ? replicate.delivery().name()
+                    : message.payload().getClass().getSimpleName();
+        }
+    }
 
     private record Link(String sender, String receiver) {}
 
@@ -35,6 +63,7 @@ public final class SimulatedNetwork {
 
     public void setConditions(Conditions newConditions) {
         conditions = newConditions;
+        slownessByKind.clear();
     }
 
     /** Blocks one direction, until the returned action runs. */
@@ -46,6 +75,12 @@ public final class SimulatedNetwork {
 
     public void unblockAllLinks() {
         blockedLinks.clear();
+        stallEndMillisByLink.clear();
+    }
+
+    /** Delays what is sent in one direction during the next {@code durationMillis} until that time ends. */
+    public void stallLink(String sender, String receiver, long durationMillis) {
+        stallEndMillisByLink.put(new Link(sender, receiver), scheduler.getNowMillis() + durationMillis);
     }
 
     /** Holds back the replication messages that match {@code filter}, which replaces the previous filter. */
@@ -95,15 +130,42 @@ public final class SimulatedNetwork {
         };
         if (holdFilter.test(envelope)) {
             heldDeliveries.add(delivery);
+        } else if (slownessByKind.computeIfAbsent(
+                envelope.getKind(), _ -> scheduler.drawBoolean(conditions.slowKindProbability()))) {
+            scheduler.scheduleEvent(
+                    scheduler.drawMillis(MAX_DELAY_MILLIS),
+                    () -> sendMessage(envelope.sender(), envelope.receiver(), delivery));
         } else {
             sendMessage(envelope.sender(), envelope.receiver(), delivery);
+        }
+        if (conditions.replayProbability() > 0) {
+            replayOnSessionChange(envelope, delivery);
+        }
+    }
+
+    private void replayOnSessionChange(Envelope envelope, Runnable delivery) {
+        ArrayDeque<Runnable> recent = recentMessagesByLink.computeIfAbsent(
+                new Link(envelope.sender(), envelope.receiver()), _ -> new ArrayDeque<>());
+        boolean opensSession = envelope.message().payload() instanceof ToReplica.Reconcile
+                || envelope.message().payload() instanceof ToPrimary.Report;
+        if (opensSession && scheduler.drawBoolean(conditions.replayProbability())) {
+            for (Runnable earlier : recent) {
+                if (scheduler.drawBoolean(0.4)) {
+                    scheduler.scheduleEvent(scheduler.drawMillis(100), earlier);
+                }
+            }
+        }
+        recent.add(delivery);
+        if (recent.size() > RECENT_MESSAGE_COUNT) {
+            recent.remove();
         }
     }
 
     void sendMessage(String sender, String receiver, Runnable delivery) {
         sendAtMostOnce(sender, receiver, delivery);
         if (scheduler.drawBoolean(conditions.duplicateProbability())) {
-            scheduler.scheduleEvent(scheduler.drawMillis(3_000), () -> sendAtMostOnce(sender, receiver, delivery));
+            scheduler.scheduleEvent(
+                    scheduler.drawMillis(MAX_DELAY_MILLIS), () -> sendAtMostOnce(sender, receiver, delivery));
         }
     }
 
@@ -112,8 +174,14 @@ public final class SimulatedNetwork {
             heldLink = null;
             heldDeliveries.add(delivery);
         } else if (!isBlocked(sender, receiver) && !scheduler.drawBoolean(conditions.lossProbability())) {
-            long extraMillis =
-                    scheduler.drawBoolean(conditions.longDelayProbability()) ? scheduler.drawMillis(3_000) : 0;
+            long extraMillis = scheduler.drawBoolean(conditions.longDelayProbability())
+                    ? scheduler.drawMillis(MAX_DELAY_MILLIS)
+                    : 0;
+            if (!stallEndMillisByLink.isEmpty()) {
+                extraMillis = Math.max(
+                        extraMillis,
+                        stallEndMillisByLink.getOrDefault(new Link(sender, receiver), 0L) - scheduler.getNowMillis());
+            }
             scheduler.scheduleEvent(
                     1 + scheduler.getRandom().nextInt(conditions.jitterMillis() + 1) + extraMillis, delivery);
         }

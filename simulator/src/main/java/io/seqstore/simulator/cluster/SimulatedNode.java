@@ -28,15 +28,16 @@ public final class SimulatedNode {
     private final List<DiskImage> diskImages = new ArrayList<>();
     private long diskIncarnation;
     private int diskGeneration;
-    private int lastDiskGeneration;
+
     private @Nullable NodeProcess process;
     private long highestDurablePosition;
     private boolean lostWrites;
     private boolean mediaDamaged;
     private int syncMillis = 1;
+    private int taskDelayMillis;
     private long clockOffsetMillis;
 
-    private record DiskImage(MemoryDisk disk, int generation, long incarnation) {}
+    private record DiskImage(MemoryDisk disk, long incarnation) {}
 
     /** Unwinds a process from inside a file operation. */
     static final class ProcessCrash extends Error {
@@ -85,8 +86,7 @@ public final class SimulatedNode {
     public void killProcess() {
         if (endProcess("is killed")) {
             for (SimulatedNode peer : cluster.getNodes()) {
-                cluster.getNetwork()
-                        .sendAtMostOnce(name, peer.name, () -> peer.runOnHost(host -> host.onPeerDisconnected(name)));
+                cluster.getNetwork().sendAtMostOnce(name, peer.name, () -> peer.closeConnection(name));
             }
             cluster.getNetwork()
                     .sendAtMostOnce(
@@ -94,6 +94,10 @@ public final class SimulatedNode {
                             SimulatedController.ADDRESS,
                             () -> cluster.getController().setNodeState(name, NodeState.ABSENT));
         }
+    }
+
+    public void closeConnection(String peerName) {
+        runOnHost(host -> host.onPeerDisconnected(peerName));
     }
 
     /** Ends the process silently. Each unsynced write survives whole, in part or not at all. */
@@ -106,14 +110,19 @@ public final class SimulatedNode {
 
     /** Hands off and leaves the in-sync sets, as on SIGTERM, then exits. */
     public void stopGracefully() {
-        NodeProcess stopping = process;
+        NodeProcess stopping = getProcess();
+        stopping.markStopping();
         Runnable exit = () -> {
-            if (stopping != null && stopping.equals(process)) {
+            if (stopping.equals(process)) {
                 killProcess();
             }
         };
         runOnHost(host -> {
-            scheduler.scheduleEvent(0, () -> cluster.getController().setNodeState(name, NodeState.STOPPING));
+            scheduler.scheduleEvent(
+                    0,
+                    () -> cluster.getController()
+                            .commitCommand(
+                                    new Command.SetNodeState(name, stopping.getIncarnation(), NodeState.STOPPING)));
             host.beginShutdown(() -> scheduler.scheduleEvent(1, exit));
             scheduler.scheduleEvent(3_000, exit);
         });
@@ -122,13 +131,14 @@ public final class SimulatedNode {
     public void eraseDisk() {
         endProcess("loses its disk");
         cluster.getCoverage().countState(Coverage.State.EMPTY_DISK);
-        replaceDisk(new DiskImage(new MemoryDisk(), ++lastDiskGeneration, 0));
+        diskGeneration++;
+        diskImages.clear();
+        replaceDisk(new DiskImage(new MemoryDisk(), 0));
     }
 
     public void saveDiskImage() {
         if (!mediaDamaged) {
-            diskImages.add(
-                    new DiskImage(disk.copyAfterPowerLoss(scheduler.getRandom()), diskGeneration, diskIncarnation));
+            diskImages.add(new DiskImage(disk.copyAfterPowerLoss(scheduler.getRandom()), diskIncarnation));
         }
     }
 
@@ -164,8 +174,7 @@ public final class SimulatedNode {
         endProcess("returns to an old disk image");
         cluster.getCoverage().countState(Coverage.State.OLD_DISK);
         if (detectable) {
-            long incarnation =
-                    cluster.getController().getMetadata().getNode(name).incarnation();
+            long incarnation = cluster.getController().getIncarnation(name);
             cluster.getController()
                     .commitCommand(new Command.RecordLogPosition(name, incarnation, highestDurablePosition));
         }
@@ -201,10 +210,20 @@ public final class SimulatedNode {
     public void repairDisk() {
         disk.setFaultHook((_, _) -> {});
         syncMillis = 1;
+        taskDelayMillis = 0;
     }
 
     public void setSyncMillis(int millis) {
         syncMillis = millis;
+    }
+
+    /** Sets how long a background task, and then its callback, may wait for a thread. */
+    public void setTaskDelayMillis(int millis) {
+        taskDelayMillis = millis;
+    }
+
+    public boolean hasCopyFiles() {
+        return disk.listFiles().stream().anyMatch(file -> file.startsWith("/data/copies"));
     }
 
     public void setClockOffsetMillis(long millis) {
@@ -221,6 +240,10 @@ public final class SimulatedNode {
 
     boolean hasLostWrites() {
         return lostWrites;
+    }
+
+    int getTaskDelayMillis() {
+        return taskDelayMillis;
     }
 
     int getSyncMillis() {
@@ -241,7 +264,7 @@ public final class SimulatedNode {
     private void replaceDisk(DiskImage image) {
         scheduler.traceEvent(name, "has another disk");
         disk = image.disk();
-        diskGeneration = image.generation();
+
         diskIncarnation = image.incarnation();
         mediaDamaged = false;
         lostWrites = true;

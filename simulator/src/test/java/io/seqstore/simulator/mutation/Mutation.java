@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** A deliberate protocol bug: a replacement of one piece of source code in the {@code replication} module. */
+/** A deliberate protocol bug: a replacement of one piece of source code in {@code replication} or {@code controller.state}. */
 enum Mutation {
     ACKNOWLEDGE_BEFORE_FSYNC(
             "log/CopyLog",
@@ -82,7 +82,8 @@ enum Mutation {
 
     /** Writes the mutated source file. The original text must occur exactly once, with any white space. */
     Path writeMutatedSource(Path outputDirectory) throws IOException {
-        Path sourceFile = Path.of("../replication/src/main/java/io/seqstore/replication", className + ".java");
+        String module = className.startsWith("state/") ? "controller" : "replication";
+        Path sourceFile = Path.of("..", module, "src/main/java/io/seqstore", module, className + ".java");
         String regex = original.replace(" ", "")
                 .chars()
                 .mapToObj(character -> Pattern.quote(Character.toString(character)))

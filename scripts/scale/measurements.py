@@ -65,6 +65,15 @@ def monitor_health(options: argparse.Namespace) -> None:
             time.sleep(0.5)
 
 
+def monitor_history(options: argparse.Namespace) -> None:
+    """Print the megabytes of superseded versions and tombstones on all running copies every 5 s, for --seconds."""
+    deadline = time.monotonic() + options.seconds
+    while time.monotonic() < deadline:
+        store = request_json(options, "GET", "/_stats/store?level=cluster")["_all"]["total"]["store"]
+        print(round(time.time() * 1000), store["retained_history_size_in_bytes"] // 1_000_000, sep=",", flush=True)
+        time.sleep(5)
+
+
 def summarize_values(values: list[float]) -> dict[str, float]:
     summary = {"median": statistics.median(values), "max": max(values), "sum": sum(values)}
     return {name: round(value, 1) for name, value in summary.items()}

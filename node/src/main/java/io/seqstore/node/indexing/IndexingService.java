@@ -19,12 +19,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
 public final class IndexingService implements LocalCopyListener, DerivedIndices, AutoCloseable {
     private static final long TICK_MILLIS = 200;
+
+    /** After this many ticks without an operation, offer or request, only one in so many visits the copies. */
+    private static final int IDLE_TICK_COUNT = 10;
 
     /** Per tick. A brief overestimate, such as the void range of a promotion, then does not delay writes. */
     private static final double MAX_RATIO_INCREASE = 0.2;
@@ -40,6 +44,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final Map<ShardId, CopyIndexer> indexers = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("indexing-timer").factory());
+    private final AtomicLong ticksSinceActivity = new AtomicLong();
     private volatile double backlogRatio;
 
     public IndexingService(Settings nodeSettings, Peers peers) {
@@ -88,6 +93,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     @Override
     public void onCopyOpened(LocalCopy copy) {
+        ticksSinceActivity.lazySet(0);
         closeIndexer(copy.shardId());
         Path directory = copy.store().getDirectory().resolve("search").resolve(Long.toHexString(copy.historyId()));
         HistorySource source = new HistorySource(
@@ -107,6 +113,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     @Override
     public void onGlobalCheckpointAdvanced(ShardId shardId, long globalCheckpoint) {
+        ticksSinceActivity.lazySet(0);
         CopyIndexer indexer = indexers.get(shardId);
         if (indexer != null) {
             indexer.scheduleWork();
@@ -130,6 +137,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     }
 
     private <T> void handleOffer(SegmentOffer<T> offer, BiConsumer<CopySharing, SegmentOffer<T>> receiver) {
+        ticksSinceActivity.lazySet(0);
         CopyIndexer indexer = indexers.get(offer.shardId());
         if (indexer != null) {
             receiver.accept(indexer.getSharing(), offer);
@@ -145,6 +153,10 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     }
 
     private void handleTick() {
+        long tickCount = ticksSinceActivity.incrementAndGet();
+        if (backlogRatio == 0 && tickCount > IDLE_TICK_COUNT && tickCount % IDLE_TICK_COUNT != 0) {
+            return;
+        }
         DoubleSummaryStatistics overdueNanos =
                 indexers.values().stream().mapToDouble(CopyIndexer::handleTick).summaryStatistics();
         double drainNanos = Math.max(overdueNanos.getMax(), overdueNanos.getSum() / settings.threadCount());
@@ -164,6 +176,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     }
 
     private CopyIndexer getIndexer(ShardId shardId) {
+        ticksSinceActivity.lazySet(0);
         CopyIndexer indexer = indexers.get(shardId);
         if (indexer == null) {
             throw StoreException.ofUnavailableShard("this node has no open copy of shard " + shardId);

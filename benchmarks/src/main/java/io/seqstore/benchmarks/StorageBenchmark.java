@@ -37,10 +37,11 @@ import java.util.function.BiPredicate;
 /**
  * Measures one node's storage on the local disk: ingest with all background work, lookups, gets and crash recovery.
  * Arguments: an empty directory, the copy count, the batch count, and {@code generated} or {@code client} ids.
+ * The system property {@code batchSize} sets the documents per batch.
  */
 public final class StorageBenchmark {
-    private static final int BATCH_SIZE = 1000;
-    private static final int MAX_BATCHES_IN_FLIGHT = 16;
+    private static final int BATCH_SIZE = Integer.getInteger("batchSize", 1000);
+    private static final int MAX_BATCHES_IN_FLIGHT = Math.ceilDiv(16_000, BATCH_SIZE);
     private static final int LOOKUP_COUNT = 100_000;
 
     private record PendingBatch(StoredCopy copy, long position, long lastSeqNo) {}

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when to merge a copy's id runs or compact it, and does so while appends and flushes continue. */
 final class CopyCompactor {
+    private static final long RECENT_COMPACTION_MILLIS = 60_000;
+
     private final CopyDirectory directory;
     private final StorageContext context;
     private final CopyGuard guard;
@@ -38,6 +40,7 @@ final class CopyCompactor {
     // Guarded by rewriteLock.
     private long scannedSeqNo = -1;
     private long droppableCount;
+    private long lastCompactionMillis = -RECENT_COMPACTION_MILLIS;
 
     CopyCompactor(
             CopyDirectory directory,
@@ -121,13 +124,18 @@ final class CopyCompactor {
         });
     }
 
-    /** Compacts once a third of the operations can be dropped, so that each dropped operation costs at most two rewrites. */
+    /**
+     * Compacts once a third of the operations can be dropped, so that each dropped operation costs at most two rewrites.
+     * Soon after another compaction it waits for two thirds, which cost half a rewrite each.
+     */
     void compactIfDue(long nowMillis) {
         runIfUnlocked(() -> {
             FileSet files = history.getFiles();
             boolean small = files.getSizeBytes() < context.config.segmentBytes() / 4;
-            long threshold =
-                    Math.max(small ? context.config.minCompactionOperationCount() : 1, files.getOperationCount() / 3);
+            boolean recentlyCompacted = Math.abs(nowMillis - lastCompactionMillis) < RECENT_COMPACTION_MILLIS;
+            long threshold = Math.max(
+                    small ? context.config.minCompactionOperationCount() : 1,
+                    files.getOperationCount() * (recentlyCompacted ? 2 : 1) / 3);
             if (files.segments().isEmpty() || history.getObsoleteOperationCount() < threshold) {
                 return;
             }
@@ -177,6 +185,7 @@ final class CopyCompactor {
         writer.flush();
         FaultPoints.hit("compaction.after_manifest");
         guard.getReclaimer().retireFiles(compaction.getReplacedFiles(), true);
+        lastCompactionMillis = nowMillis;
         context.compactionCount.increment();
     }
 

@@ -23,6 +23,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NodeStorageTest {
     @Test
+    void compactionSoonAfterAnotherWaitsForTwoThirds() throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(100);
+        test.model.retentionFloor = test.model.checkpoint;
+        test.model.appendState(test.copy);
+        test.copy.compactor.compact(0);
+        while (test.copy.stableHistory.getObsoleteOperationCount()
+                < test.copy.stableHistory.getLiveDocumentCount() * 0.55) {
+            test.writeStableBatches(1);
+        }
+        test.model.retentionFloor = test.model.checkpoint;
+        test.model.appendState(test.copy);
+        test.copy.flush();
+
+        test.storage.runMaintenance(59_000);
+        assertThat(test.storage.getStatistics().compactionCount()).isOne();
+        test.storage.runMaintenance(60_000);
+        assertThat(test.storage.getStatistics().compactionCount()).isEqualTo(2);
+    }
+
+    @Test
     void stuckCopyDoesNotPinLog() throws IOException {
         TestStorage test = new TestStorage(1);
         ShardId stuckShardId = new ShardId(1, 1);

@@ -7,6 +7,7 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -255,6 +256,12 @@ public final class Batch {
         return hasGeneratedId(index)
                 ? GeneratedIds.formatId(getRequestId(index), getItemIndex(index))
                 : new String(buffer, getKeyOffset(index), getIdLength(index), UTF_8);
+    }
+
+    /** Returns the id in UTF-8, or an empty array if the operation generated it. */
+    public byte[] getExplicitIdBytes(int index) {
+        int start = getKeyOffset(index);
+        return Arrays.copyOfRange(buffer, start, start + getIdLength(index));
     }
 
     public @Nullable String getRouting(int index) {

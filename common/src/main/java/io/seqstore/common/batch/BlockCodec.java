@@ -13,6 +13,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 /** zstd with pooled native contexts. A pool, unlike a thread-local, also serves virtual threads. */
 final class BlockCodec {
     private static final int COMPRESSION_LEVEL = 1;
+
+    /** Faster than the default of 5 or 6, for 0.5% more bytes (journal/122-storage-cpu.md). */
+    private static final int MIN_MATCH_BYTES = 7;
+
     private static final Deque<Compressor> COMPRESSORS = new ConcurrentLinkedDeque<>();
     private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
@@ -25,7 +29,8 @@ final class BlockCodec {
         Compressor compressor = COMPRESSORS.pollFirst();
         if (compressor == null) {
             compressor = new Compressor(
-                    new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL), new byte[2 * SourceBlocks.TARGET_BLOCK_BYTES]);
+                    new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL).setMinMatch(MIN_MATCH_BYTES),
+                    new byte[2 * SourceBlocks.TARGET_BLOCK_BYTES]);
         }
         int bound = Math.toIntExact(Zstd.compressBound(length));
         byte[] output = bound <= compressor.outputBuffer.length ? compressor.outputBuffer : new byte[bound];

@@ -155,10 +155,19 @@ public final class SourceBlocks {
     /** Compresses on the calling thread as blocks fill. It is empty, and reusable, after {@link #build}. */
     public static final class Builder {
         private final List<Block> blocks = new ArrayList<>();
-        private final WireWriter payload = new WireWriter(0);
+        private final WireWriter payload;
         private final WireWriter sourceLengths = new WireWriter(0);
         private int pendingSourceCount;
         private int sourceCount;
+
+        public Builder() {
+            this(0);
+        }
+
+        /** @param expectedSourceBytes an estimate of the total, which avoids growing the block buffer */
+        public Builder(long expectedSourceBytes) {
+            payload = new WireWriter((int) Math.min(expectedSourceBytes, TARGET_BLOCK_BYTES) * 9 / 8);
+        }
 
         /** Copies the bytes and returns the index of the source. */
         public int addSource(byte[] bytes, int offset, int length) {

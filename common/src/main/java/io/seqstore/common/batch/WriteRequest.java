@@ -75,7 +75,16 @@ public final class WriteRequest {
     /** Compresses on the calling thread. It is empty, and reusable, after {@link #build}. */
     public static final class Builder {
         private final List<WriteItem> items = new ArrayList<>();
-        private final SourceBlocks.Builder sources = new SourceBlocks.Builder();
+        private final SourceBlocks.Builder sources;
+
+        public Builder() {
+            this(0);
+        }
+
+        /** See {@link SourceBlocks.Builder#Builder(long)}. */
+        public Builder(long expectedSourceBytes) {
+            sources = new SourceBlocks.Builder(expectedSourceBytes);
+        }
 
         /** Copies the source bytes. A request holds at most {@link GeneratedIds#MAX_ITEM_COUNT} items. */
         public Builder addItem(WriteItem item, byte[] source, int offset, int length) {

@@ -55,7 +55,7 @@ final class ShardWriter {
                     .addGroup(new WaitingGroup(group, onComplete)));
             return;
         }
-        WriteRequest.Builder builder = new WriteRequest.Builder();
+        WriteRequest.Builder builder = new WriteRequest.Builder(group.getSourceBytes());
         group.copyTo(builder);
         WriteRequest request = builder.build(generateRequestId(shardId, group.getIndex()));
         loop.execute(() ->

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.OperationType;
+import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.idindex.IdEntry;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdRunMerger;
@@ -160,11 +161,12 @@ public final class Compaction {
 
     private boolean isRetained(IdEntry entry, long nowMillis) {
         cancellationCheck.run();
-        long seqNo = entry.value().seqNo();
-        if (!entry.value().deleted() || seqNo > limitSeqNo) {
+        DocumentVersion value = entry.decodeValue();
+        long seqNo = value.seqNo();
+        if (!value.deleted() || seqNo > limitSeqNo) {
             return true;
         }
-        long requestMillis = entry.key().getRequestMillis();
+        long requestMillis = entry.getRequestMillis();
         if (requestMillis < 0) {
             return seqNo > expiredTombstoneSeqNo;
         }

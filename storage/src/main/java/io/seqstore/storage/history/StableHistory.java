@@ -64,7 +64,7 @@ public final class StableHistory {
         List<IdKey> keys = new ArrayList<>(batch.getOperationCount());
         for (int index = 0; index < batch.getOperationCount(); index++) {
             if (!batch.hasGeneratedId(index)) {
-                keys.add(IdKey.ofDocument(batch.getId(index)));
+                keys.add(IdKey.ofOperation(batch, index));
             }
         }
         activeTable.prefetchSlots(keys);

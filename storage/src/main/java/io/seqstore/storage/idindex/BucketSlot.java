@@ -21,20 +21,20 @@ final class BucketSlot {
         return (bucketIndex + 1L) * SLOT_BYTES;
     }
 
-    static int getBucketIndex(IdKey key, int bucketCount) {
-        return (int) (((long) key.getSortKey() * bucketCount) >>> 31);
+    static int getBucketIndex(long hash, int bucketCount) {
+        return (int) (((long) IdKey.getSortKey(hash) * bucketCount) >>> 31);
     }
 
-    static void addKey(byte[] slot, IdKey key) {
+    static void addKey(byte[] slot, long hash) {
         for (int probe = 0; probe < PROBE_COUNT; probe++) {
-            int bitIndex = getBitIndex(key, probe);
+            int bitIndex = getBitIndex(hash, probe);
             slot[bitIndex >>> 3] |= (byte) (1 << (bitIndex & 7));
         }
     }
 
-    static boolean mayContainKey(byte[] slot, IdKey key) {
+    static boolean mayContainKey(byte[] slot, long hash) {
         for (int probe = 0; probe < PROBE_COUNT; probe++) {
-            int bitIndex = getBitIndex(key, probe);
+            int bitIndex = getBitIndex(hash, probe);
             if ((slot[bitIndex >>> 3] & (1 << (bitIndex & 7))) == 0) {
                 return false;
             }
@@ -42,9 +42,9 @@ final class BucketSlot {
         return true;
     }
 
-    private static int getBitIndex(IdKey key, int probe) {
+    private static int getBitIndex(long hash, int probe) {
         // Keys of one bucket share the upper bits of their hashes; the multiplication replaces those.
-        long bits = Long.rotateLeft(key.hash() * 0x9E3779B97F4A7C15L, 10 * probe) >>> 48;
+        long bits = Long.rotateLeft(hash * 0x9E3779B97F4A7C15L, 10 * probe) >>> 48;
         return (int) ((bits * FILTER_BYTES * Byte.SIZE) >>> 16);
     }
 }

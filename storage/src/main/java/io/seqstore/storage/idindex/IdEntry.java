@@ -7,15 +7,21 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A key with its value.
+ * A view of an encoded key with its value, which flushes and merges copy without decoding it.
  *
- * @param value for a document, its newest operation. For a request, its first operation's sequence number and term,
- *     with the count of its leading items that generated ids as {@code version}, and
- *     {@code deleted} set if the request generated no id, so that only retries need the entry.
+ * <p>The value of a document is its newest operation. That of a request has its first operation's sequence number and
+ * term, the count of its leading items that generated ids as {@code version}, and {@code deleted} set if the request
+ * generated no id, so that only retries need the entry.
  */
-public record IdEntry(IdKey key, DocumentVersion value) {
+public record IdEntry(byte[] buffer, int offset, int keyOffset, int tagOffset, long hash) {
     static IdEntry readFrom(WireReader reader) {
-        return new IdEntry(IdKey.ofBytes(reader.readByteArray()), readValue(reader));
+        int offset = reader.getPosition();
+        int keyLength = reader.readVarInt();
+        int keyOffset = reader.skipBytes(keyLength);
+        reader.skipBytes(reader.readByte() >>> 1);
+        byte[] buffer = reader.getBuffer();
+        return new IdEntry(
+                buffer, offset, keyOffset, keyOffset + keyLength, IdKey.computeHash(buffer, keyOffset, keyLength));
     }
 
     /** Consumes one entry, and returns its value if it has {@code key}. */
@@ -34,10 +40,31 @@ public record IdEntry(IdKey key, DocumentVersion value) {
         return new DocumentVersion(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), deleted);
     }
 
-    void writeTo(WireWriter writer) {
+    static void writeEntry(WireWriter writer, IdKey key, DocumentVersion value) {
         int tagOffset = writer.writeByteArray(key.bytes()).reserveBytes(1);
         writer.writeVarLong(value.seqNo()).writeVarLong(value.term()).writeVarLong(value.version());
         int valueLength = writer.getLength() - tagOffset - 1;
         writer.getBuffer()[tagOffset] = (byte) ((valueLength << 1) | (value.deleted() ? 1 : 0));
+    }
+
+    void writeTo(WireWriter writer) {
+        writer.writeRawBytes(buffer, offset, getEndOffset() - offset);
+    }
+
+    public DocumentVersion decodeValue() {
+        return readValue(new WireReader(buffer, tagOffset, getEndOffset() - tagOffset));
+    }
+
+    /** Returns the timestamp of a request, or -1 for a document. */
+    public long getRequestMillis() {
+        return IdKey.decodeRequestMillis(buffer, keyOffset);
+    }
+
+    boolean hasSameKey(IdEntry other) {
+        return Arrays.equals(buffer, keyOffset, tagOffset, other.buffer, other.keyOffset, other.tagOffset);
+    }
+
+    private int getEndOffset() {
+        return tagOffset + 1 + (buffer[tagOffset] >>> 1);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
@@ -27,19 +28,29 @@ public record IdKey(byte[] bytes, long hash) {
         return ofBytes(bytes);
     }
 
-    static IdKey ofBytes(byte[] bytes) {
-        return new IdKey(bytes, HASHER.hashBytesToLong(bytes));
+    /** Returns the key of an operation that names its id explicitly. */
+    public static IdKey ofOperation(Batch batch, int operationIndex) {
+        return ofBytes(batch.getExplicitIdBytes(operationIndex));
+    }
+
+    private static IdKey ofBytes(byte[] bytes) {
+        return new IdKey(bytes, computeHash(bytes, 0, bytes.length));
+    }
+
+    static long computeHash(byte[] buffer, int keyOffset, int keyLength) {
+        return HASHER.hashBytesToLong(buffer, keyOffset, keyLength);
     }
 
     /** Returns the timestamp of a request key, or -1 for a document key. */
-    public long getRequestMillis() {
-        return bytes[0] == REQUEST_PREFIX
-                ? RequestId.readFrom(new WireReader(bytes, 1, 2 * Long.BYTES)).getTimestampMillis()
+    static long decodeRequestMillis(byte[] buffer, int keyOffset) {
+        return buffer[keyOffset] == REQUEST_PREFIX
+                ? RequestId.readFrom(new WireReader(buffer, keyOffset + 1, 2 * Long.BYTES))
+                        .getTimestampMillis()
                 : -1;
     }
 
-    /** Returns the upper 31 bits of the hash, by which runs are ordered. */
-    int getSortKey() {
+    /** Returns the upper 31 bits of {@code hash}, by which runs are ordered. */
+    static int getSortKey(long hash) {
         return (int) (hash >>> 33);
     }
 }

@@ -30,12 +30,12 @@ public final class IdRun implements DataFile {
 
     public @Nullable DocumentVersion findValue(IdKey key) throws IOException {
         // Every write looks up its request id. A new one skips the run, whose pages may have left the cache.
-        if (key.getRequestMillis() > info.newestRequestMillis()) {
+        if (IdKey.decodeRequestMillis(key.bytes(), 0) > info.newestRequestMillis()) {
             return null;
         }
-        byte[] slot = readSlot(BucketSlot.getBucketIndex(key, info.bucketCount()));
+        byte[] slot = readSlot(BucketSlot.getBucketIndex(key.hash(), info.bucketCount()));
         DocumentVersion value = null;
-        if (BucketSlot.mayContainKey(slot, key)) {
+        if (BucketSlot.mayContainKey(slot, key.hash())) {
             WireReader bucket = readBucket(slot);
             while (value == null && bucket.hasRemaining()) {
                 value = IdEntry.readIfMatching(bucket, key);

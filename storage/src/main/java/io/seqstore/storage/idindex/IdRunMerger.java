@@ -4,7 +4,6 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.storage.io.CopyDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,15 +42,15 @@ public final class IdRunMerger {
         Cursor[] cursors = runs.reversed().stream().map(Cursor::new).toArray(Cursor[]::new);
         long maxEntryCount =
                 runs.stream().mapToLong(run -> run.getInfo().entryCount()).sum();
-        List<IdKey> collidingKeys = new ArrayList<>();
+        List<IdEntry> collidingEntries = new ArrayList<>();
         try (IdRunWriter writer = new IdRunWriter(directory, maxEntryCount)) {
             for (long sortKey = -1; sortKey != Long.MAX_VALUE; ) {
                 long nextSortKey = Long.MAX_VALUE;
-                collidingKeys.clear();
+                collidingEntries.clear();
                 for (Cursor cursor : cursors) {
                     for (; cursor.sortKey == sortKey; cursor.advanceEntry()) {
                         IdEntry entry = cursor.entry;
-                        if (entry != null && addIfAbsent(collidingKeys, entry.key()) && entryFilter.test(entry)) {
+                        if (entry != null && addIfAbsent(collidingEntries, entry) && entryFilter.test(entry)) {
                             writer.appendEntry(entry);
                         }
                     }
@@ -63,13 +62,13 @@ public final class IdRunMerger {
         }
     }
 
-    private static boolean addIfAbsent(List<IdKey> keys, IdKey key) {
-        for (IdKey other : keys) {
-            if (Arrays.equals(other.bytes(), key.bytes())) {
+    private static boolean addIfAbsent(List<IdEntry> entries, IdEntry entry) {
+        for (IdEntry other : entries) {
+            if (other.hasSameKey(entry)) {
                 return false;
             }
         }
-        return keys.add(key);
+        return entries.add(entry);
     }
 
     /** Its sort key is -1 before the first entry and {@code Long.MAX_VALUE} after the last. */
@@ -89,7 +88,7 @@ public final class IdRunMerger {
                 bucket = run.readBucket(run.readSlot(nextBucketIndex++));
             }
             entry = bucket.hasRemaining() ? IdEntry.readFrom(bucket) : null;
-            sortKey = entry == null ? Long.MAX_VALUE : entry.key().getSortKey();
+            sortKey = entry == null ? Long.MAX_VALUE : IdKey.getSortKey(entry.hash());
         }
     }
 }

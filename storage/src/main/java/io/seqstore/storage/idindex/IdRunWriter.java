@@ -43,11 +43,11 @@ final class IdRunWriter implements Closeable {
     }
 
     void appendEntry(IdEntry entry) throws IOException {
-        writeBucketsBefore(BucketSlot.getBucketIndex(entry.key(), bucketCount));
-        BucketSlot.addKey(slot, entry.key());
+        writeBucketsBefore(BucketSlot.getBucketIndex(entry.hash(), bucketCount));
+        BucketSlot.addKey(slot, entry.hash());
         entry.writeTo(bucket);
         entryCount++;
-        newestRequestMillis = Math.max(newestRequestMillis, entry.key().getRequestMillis());
+        newestRequestMillis = Math.max(newestRequestMillis, entry.getRequestMillis());
     }
 
     /** Completes and syncs the file. */

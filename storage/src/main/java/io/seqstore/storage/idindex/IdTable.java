@@ -5,7 +5,6 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.io.CopyDirectory;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ public final class IdTable {
     public void prefetchSlots(List<IdKey> keys) {
         long sum = 0;
         for (IdKey key : keys) {
-            sum += slots[key.getSortKey() & (slots.length - 1)];
+            sum += slots[getHomeIndex(IdKey.getSortKey(key.hash()), slots.length)];
         }
         prefetchSink = sum;
     }
@@ -42,8 +41,8 @@ public final class IdTable {
         if (slots[index] == 0) {
             entryCount++;
         }
-        slots[index] = ((long) key.getSortKey() << 32) | (entries.getLength() + 1);
-        new IdEntry(key, value).writeTo(entries);
+        slots[index] = ((long) IdKey.getSortKey(key.hash()) << 32) | (entries.getLength() + 1);
+        IdEntry.writeEntry(entries, key, value);
     }
 
     public @Nullable DocumentVersion findValue(IdKey key) {
@@ -62,9 +61,7 @@ public final class IdTable {
     /** Writes and syncs the entries as a new run. */
     public IdRun writeRun(CopyDirectory directory) throws IOException {
         try (IdRunWriter writer = new IdRunWriter(directory, entryCount)) {
-            long[] sortedSlots =
-                    Arrays.stream(slots).filter(value -> value != 0).toArray();
-            Arrays.sort(sortedSlots);
+            long[] sortedSlots = sortSlots();
             for (int index = 0; index < entryCount; index++) {
                 if (index % PREFETCH_COUNT == 0) {
                     prefetchEntries(sortedSlots, index);
@@ -75,6 +72,26 @@ public final class IdTable {
         }
     }
 
+    /** An insertion sort, which moves each slot about as far as its insertion probed. */
+    private long[] sortSlots() {
+        long[] sortedSlots = new long[entryCount];
+        int sortedCount = 0;
+        // The second pass takes the slots whose probe sequence wrapped around.
+        for (int position = 0; sortedCount < entryCount; position++) {
+            int slotIndex = position & (slots.length - 1);
+            long slot = slots[slotIndex];
+            boolean wrapped = getHomeIndex((int) (slot >>> 32), slots.length) > slotIndex;
+            if (slot != 0 && wrapped == (position >= slots.length)) {
+                int index = sortedCount++;
+                for (; index > 0 && sortedSlots[index - 1] > slot; index--) {
+                    sortedSlots[index] = sortedSlots[index - 1];
+                }
+                sortedSlots[index] = slot;
+            }
+        }
+        return sortedSlots;
+    }
+
     private void prefetchEntries(long[] sortedSlots, int startIndex) {
         long sum = 0;
         for (int index = startIndex; index < Math.min(entryCount, startIndex + PREFETCH_COUNT); index++) {
@@ -83,12 +100,18 @@ public final class IdTable {
         prefetchSink = sum;
     }
 
+    /** Slots are thus in sort key order, except within a probe sequence. */
+    private static int getHomeIndex(int sortKey, int slotCount) {
+        return (int) (((long) sortKey * slotCount) >>> 31);
+    }
+
     private int findSlot(IdKey key) {
         int mask = slots.length - 1;
-        for (int index = key.getSortKey() & mask; ; index = (index + 1) & mask) {
+        for (int index = getHomeIndex(IdKey.getSortKey(key.hash()), slots.length); ; index = (index + 1) & mask) {
             long slot = slots[index];
             if (slot == 0
-                    || ((slot >>> 32) == key.getSortKey() && IdEntry.readIfMatching(openEntry(slot), key) != null)) {
+                    || ((slot >>> 32) == IdKey.getSortKey(key.hash())
+                            && IdEntry.readIfMatching(openEntry(slot), key) != null)) {
                 return index;
             }
         }
@@ -104,7 +127,7 @@ public final class IdTable {
         int mask = grown.length - 1;
         for (long slot : slots) {
             if (slot != 0) {
-                int index = (int) (slot >>> 32) & mask;
+                int index = getHomeIndex((int) (slot >>> 32), grown.length);
                 while (grown[index] != 0) {
                     index = (index + 1) & mask;
                 }

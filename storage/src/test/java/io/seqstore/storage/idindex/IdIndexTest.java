@@ -38,8 +38,8 @@ class IdIndexTest {
             runs.add(table.writeRun(directory));
         }
 
-        IdRun merged =
-                IdRunMerger.mergeRuns(directory, runs, entry -> !entry.value().deleted());
+        IdRun merged = IdRunMerger.mergeRuns(
+                directory, runs, entry -> !entry.decodeValue().deleted());
 
         expected.values().removeIf(DocumentVersion::deleted);
         assertThat(merged.getInfo().entryCount()).isEqualTo(expected.size());
@@ -57,9 +57,9 @@ class IdIndexTest {
         IdRun run = table.writeRun(createDirectory());
         int falsePositiveCount = 0;
         for (int index = 0; index < 100_000; index++) {
-            IdKey key = IdKey.ofDocument("absent-" + index);
+            long hash = IdKey.ofDocument("absent-" + index).hash();
             if (BucketSlot.mayContainKey(
-                    run.readSlot(BucketSlot.getBucketIndex(key, run.getInfo().bucketCount())), key)) {
+                    run.readSlot(BucketSlot.getBucketIndex(hash, run.getInfo().bucketCount())), hash)) {
                 falsePositiveCount++;
             }
         }

@@ -197,7 +197,7 @@ public final class ControllerClient implements AutoCloseable {
     public CompletableFuture<ClusterMetadata> executeTransaction(List<? extends MetadataChange> changes) {
         return executeCommand(new Command.Transaction(
                 ThreadLocalRandom.current().nextLong(),
-                changes.stream().map(this::applySingleNodeDefaults).toList()));
+                List.copyOf(changes)));
     }
 
     /** Commits {@code command} and returns metadata that contains its effect. */
@@ -287,16 +287,6 @@ public final class ControllerClient implements AutoCloseable {
                             "metadata version=" + version + " was committed but not received",
                             failure);
                 });
-    }
-
-    private MetadataChange applySingleNodeDefaults(MetadataChange change) {
-        if (!(change instanceof MetadataChange.CreateIndex create)
-                || !settings.get(NodeSettings.CLUSTER_CONTROLLERS).isEmpty()) {
-            return change;
-        }
-        Map<String, String> values = new TreeMap<>(Map.of(IndexSettings.NUMBER_OF_REPLICAS.key(), "0"));
-        create.settings().forEach((key, value) -> values.put(IndexSettings.normalizeKey(key), value));
-        return new MetadataChange.CreateIndex(create.name(), values, create.mappingJson());
     }
 
     private void sendHeartbeats() {

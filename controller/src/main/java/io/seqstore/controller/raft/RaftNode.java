@@ -1,8 +1,5 @@
 package io.seqstore.controller.raft;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
@@ -39,9 +36,6 @@ public final class RaftNode implements AutoCloseable {
     private static final long TICK_MILLIS = 100;
     private static final int TICKS_PER_REOPEN = 10;
     private static final int TICKS_PER_WARNING = 100;
-
-    /** Leaves the CPU to start-up and catch-up first. */
-    private static final long WARMUP_DELAY_SECONDS = 8;
 
     /** Called on Ratis threads. */
     public interface Listener {
@@ -94,7 +88,6 @@ public final class RaftNode implements AutoCloseable {
                             CompletableFuture.supplyAsync(() -> handleRaftRequest(message), requestExecutor)));
         }
         ControlThreads.scheduleRepeated(executor, TICK_MILLIS, this::superviseMember);
-        executor.schedule(() -> requestExecutor.execute(this::warmUpLeaderCode), WARMUP_DELAY_SECONDS, TimeUnit.SECONDS);
         return started;
     }
 
@@ -167,18 +160,6 @@ public final class RaftNode implements AutoCloseable {
             getMember().getFailover().transferLeadership();
         }
         closeMember();
-    }
-
-    private void warmUpLeaderCode() {
-        try {
-            if (getLeaderTerm() == 0) {
-                LeaderWarmup.leadTemporaryGroup(Path.of(System.getProperty("java.io.tmpdir")), transport);
-            }
-        } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
-            LOG.info("the leader warm-up failed, so this controller's first election takes longer: {}", e.toString());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
     }
 
     private void superviseMember() {

@@ -3,6 +3,7 @@
 import csv
 import dataclasses
 import json
+import re
 import signal
 import statistics
 import subprocess
@@ -79,9 +80,10 @@ def measure_peak_rate(run: Run) -> int:
 
 def measure_relative_load(fraction_of_peak: float, writer_count: int, run: Run) -> Report:
     peak_rate = measure_peak_rate(run)
-    return measure_load(f"--rate={fraction_of_peak * peak_rate} --writers={writer_count}", run) | {
-        "peak_rate": peak_rate
-    }
+    report = measure_load(f"--rate={fraction_of_peak * peak_rate} --writers={writer_count}", run)
+    logs = "".join(log_file.read_text() for log_file in run.cluster.directory.glob("*.log"))
+    removals = re.findall(r"from the in-sync set|resigns term \d+ to \S+ \((?!handoff)|failing shard", logs)
+    return report | {"peak_rate": peak_rate, "removed_copies": len(removals)}
 
 
 def measure_stall(inject_fault: Callable[[int], None], victim_is_leader: bool, run: Run) -> Report:
@@ -89,9 +91,10 @@ def measure_stall(inject_fault: Callable[[int], None], victim_is_leader: bool, r
     peak_rate = measure_peak_rate(run)
     victim = (run.cluster.find_leader() + (0 if victim_is_leader else 1)) % 3
     bench = run.start_recorded_bench(f"--rate={0.7 * peak_rate} --writers=128 --warmup=3 --duration=15", victim, 5)
+    fault_time = time.time()
     inject_fault(victim)
     report = wait_for_report(bench)
-    return report | {"peak_rate": peak_rate, "stall_ms": report["latency_ms"]["max"]}
+    return report | {"peak_rate": peak_rate, "stall_ms": report["latency_ms"]["max"], "events": {"fault": fault_time}}
 
 
 def measure_signal(fault: signal.Signals, victim_is_leader: bool, run: Run) -> Report:
@@ -275,7 +278,8 @@ SCENARIOS: dict[str, Scenario] = {
     "search": define_load("--preload=5000000 --rate=10000 --searches-per-second=60", *SEARCH_METRICS),
     "70-percent": Scenario(partial(measure_relative_load, 0.7, 128), ("latency_ms.p99",)),
     "overload": Scenario(
-        partial(measure_relative_load, 5, 2000), ("documents_per_second", "peak_rate", "failed_documents")
+        partial(measure_relative_load, 5, 2000),
+        ("documents_per_second", "peak_rate", "failed_documents", "removed_copies"),
     ),
     "sigterm": Scenario(partial(measure_signal, signal.SIGTERM, False), STALL_METRICS),
     "sigterm-leader": Scenario(partial(measure_signal, signal.SIGTERM, True), STALL_METRICS),

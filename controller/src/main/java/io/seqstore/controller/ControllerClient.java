@@ -96,7 +96,7 @@ public final class ControllerClient implements AutoCloseable {
                 leaderRequests,
                 ControllerSettings.getControllers(settings, transport),
                 ClusterWitness.getPath(dataDirectory));
-        shardRequests = new ShardRequestBatcher(leaderRequests, executor);
+        shardRequests = new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), executor);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
         usageSampler = new UsageSampler(dataDirectory);
     }

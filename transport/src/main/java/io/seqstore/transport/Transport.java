@@ -52,7 +52,10 @@ public final class Transport implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
-    /** The least time between two connection attempts to one endpoint on one lane. */
+    /**
+     * The least time between two connection attempts to one endpoint on one lane. It does not apply to CONTROL, where a
+     * failover waits for the refusal of a ping and every sender has its own retry delay.
+     */
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private record Route(Endpoint endpoint, Lane lane) {}
@@ -295,8 +298,9 @@ public final class Transport implements AutoCloseable {
         OutboundConnection connection = new OutboundConnection();
         connection.enqueueFrame(createHandshake(route.lane).toFrame());
         long nowNanos = System.nanoTime();
-        long connectNanos = connectTimesNanos.merge(
-                route, nowNanos, (previous, now) -> Math.max(now, previous + RECONNECT_INTERVAL_NANOS));
+        long intervalNanos = route.lane == Lane.CONTROL ? 0 : RECONNECT_INTERVAL_NANOS;
+ long connectNanos = connectTimesNanos.merge(
+                route, nowNanos, (previous, now) -> Math.max(now, previous + intervalNanos));
         EventLoop eventLoop = selectEventLoop(route.lane);
         eventLoop.schedule(
                 () -> connectExecutor.execute(() -> openChannel(route, connection, eventLoop)),

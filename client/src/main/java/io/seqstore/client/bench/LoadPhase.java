@@ -127,7 +127,7 @@ final class LoadPhase {
             if (Math.max(intendedNanos, System.nanoTime()) >= endNanos) {
                 return;
             }
-            sender.setIntendedSendNanos(intendedNanos);
+            sender.waitForBuildTime(intendedNanos);
             documentCount.add(workload.executeRequest(sender, random));
             recorder.recordValue(
                     (sender.getResponseNanos() - (fixedRate ? intendedNanos : sender.getSendNanos())) / 1000);

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestSender {
     private static final ItemResult UNKNOWN_OUTCOME = new ItemResult(503, -1, null, "request failed");
 
-    private final RunContext context;
+    private static final long BUILD_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+ private final RunContext context;
     private final TextBuffer body = new TextBuffer();
     private int itemCount;
     private long sendNanos;
@@ -34,9 +36,13 @@ final class RequestSender {
         this.context = context;
     }
 
-    /** The next request is built at once, but not sent before {@code nanos}. */
-    void setIntendedSendNanos(long nanos) {
+    /**
+     * The next request is not sent before {@code nanos}. This call returns shortly before then: if all writers built their
+     * first requests at once, the earliest responses would wait for a core of the client.
+     */
+    void waitForBuildTime(long nanos) {
         intendedSendNanos = nanos;
+        LockSupport.parkNanos(nanos - BUILD_LEAD_NANOS - System.nanoTime());
     }
 
     long getSendNanos() {

@@ -1,5 +1,9 @@
 package io.seqstore.controller.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.Set;
 import io.seqstore.common.ShardId;
 import io.seqstore.controller.state.Command;
 import java.time.Duration;
@@ -12,50 +16,63 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Sends a node's in-sync requests and copy reports with one request in flight, until they are committed. It keeps the
- * newest of each kind per shard, so its size is bounded by the node's copies.
+ * Sends a node's in-sync requests and copy reports in batches, until they are committed. It keeps the newest of each kind
+ * per shard, so its size is bounded by the node's copies, and has at most one of each in flight, so they stay in order.
  */
 public final class ShardRequestBatcher {
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final int MAX_BATCH_SIZE = 4_096;
 
+    /** During a failover, the requests of promoted primaries must not wait for the commit of earlier batches. */
+    static final int MAX_BATCHES_IN_FLIGHT = 8;
+
     private record Key(ShardId shardId, Class<?> commandType) {}
 
-    private final LeaderRequests leaderRequests;
+    private final Function<List<Command>, CompletableFuture<?>> sender;
     private final ScheduledExecutorService executor;
-    private final Map<Key, Command> pendingCommands = new ConcurrentHashMap<>();
-    private final AtomicBoolean sending = new AtomicBoolean();
+    private final Map<Key, Command> unsentCommands = new ConcurrentHashMap<>();
+    private final AtomicBoolean sendScheduled = new AtomicBoolean();
+    private final Set<Key> keysInFlight = new HashSet<>();
+    private int inFlightBatchCount;
 
-    public ShardRequestBatcher(LeaderRequests leaderRequests, ScheduledExecutorService executor) {
-        this.leaderRequests = leaderRequests;
+    public ShardRequestBatcher(Function<List<Command>, CompletableFuture<?>> sender, ScheduledExecutorService executor) {
+        this.sender = sender;
         this.executor = executor;
     }
 
+    /** Any thread may call this. */
     public void submitCommand(ShardId shardId, Command command) {
-        pendingCommands.put(new Key(shardId, command.getClass()), command);
-        scheduleBatch(0);
-    }
-
-    private void scheduleBatch(long delayMillis) {
-        if (!pendingCommands.isEmpty() && sending.compareAndSet(false, true)) {
-            executor.schedule(this::sendBatch, delayMillis, TimeUnit.MILLISECONDS);
+        unsentCommands.put(new Key(shardId, command.getClass()), command);
+        if (sendScheduled.compareAndSet(false, true)) {
+            executor.execute(this::sendBatch);
         }
     }
 
     private void sendBatch() {
+        sendScheduled.set(false);
+        if (inFlightBatchCount == MAX_BATCHES_IN_FLIGHT) {
+            return;
+        }
         Map<Key, Command> batch = new HashMap<>();
-        pendingCommands.entrySet().stream()
-                .limit(MAX_BATCH_SIZE)
-                .forEach(entry -> batch.put(entry.getKey(), entry.getValue()));
-        leaderRequests
-                .sendCommands(List.copyOf(batch.values()), REQUEST_TIMEOUT)
-                .whenComplete((response, failure) -> {
-                    if (failure == null) {
-                        batch.forEach(pendingCommands::remove);
-                    }
-                    sending.set(false);
-                    scheduleBatch(failure == null ? 0 : RETRY_DELAY_MILLIS);
-                });
+        for (Key key : unsentCommands.keySet()) {
+            if (batch.size() < MAX_BATCH_SIZE && keysInFlight.add(key)) {
+                batch.put(key, unsentCommands.remove(key));
+            }
+        }
+        if (!batch.isEmpty()) {
+            inFlightBatchCount++;
+            sender.apply(List.copyOf(batch.values())).whenComplete((response, failure) -> {
+                if (failure != null) {
+                    batch.forEach(unsentCommands::putIfAbsent);
+                }
+                executor.schedule(() -> finishBatch(batch.keySet()), failure == null ? 0 : RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            });
+        }
+    }
+
+    private void finishBatch(Set<Key> keys) {
+        inFlightBatchCount--;
+        keysInFlight.removeAll(keys);
+        sendBatch();
     }
 }

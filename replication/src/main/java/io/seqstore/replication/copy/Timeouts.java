@@ -36,6 +36,11 @@ public final class Timeouts {
     /** How long a copy that was removed as slow must go without lag before it is admitted again. */
     public static final long READMISSION_MILLIS = 1_000;
 
+    /** How long any other copy that lagged behind the live stream must go without lag, and the most that this delays it. */
+    public static final long ADMISSION_MILLIS = 300;
+
+    public static final long MAX_ADMISSION_DELAY_MILLIS = 2_000;
+
     /** How long a copy that is catching up may be silent before its session starts again. */
     public static final long SESSION_MILLIS = 10_000;
 

@@ -93,9 +93,8 @@ final class InSyncManager {
         boolean unresponsive = health.isDisconnected()
                 || (peer.isRequired() ? health.isOverdue() : health.getStallMillis() >= Timeouts.STALL_MILLIS)
                 || health.getSilenceMillis(copy.getNowMillis()) > Timeouts.SESSION_MILLIS;
-        boolean stillSlow = peer.removedAsSlow
-                && copy.hasMinInSyncCopies()
-                && health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS;
+        boolean stillSlow = copy.hasMinInSyncCopies() && (peer.removedAsSlow
+ ? health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS : health.shouldDelayAdmission(copy.getNowMillis()));
         if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
             peer.endSession(copy.getNowMillis());
         } else if (!peer.isRequired() && session.isCaughtUp() && !stillSlow) {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 final class PeerHealth {
     private final ProgressMonitor confirmationProgress = new ProgressMonitor();
     private ProgressMonitor checkpointProgress = new ProgressMonitor();
-    private long lastLagMillis;
+    private long firstLagMillis = -1;
+ private long lastLagMillis;
     private long lastMessageMillis;
     private long unresponsiveUntilMillis;
     private boolean disconnected;
@@ -40,6 +41,7 @@ final class PeerHealth {
         checkpointProgress.addSample(checkpoint, expectedCheckpoint, nowMillis);
         confirmationProgress.addSample(round, expectedRound, nowMillis);
         if (checkpointProgress.isLagging()) {
+ firstLagMillis = firstLagMillis < 0 ? nowMillis : firstLagMillis;
             lastLagMillis = nowMillis;
         }
         if (checkpointProgress.isHalfOverdue() || confirmationProgress.isHalfOverdue()) {
@@ -64,6 +66,13 @@ final class PeerHealth {
 
     long getMillisWithoutLag(long nowMillis) {
         return nowMillis - lastLagMillis;
+    }
+
+    /** Returns whether a copy that is catching up has lagged so recently that requiring it would delay writes. */
+    boolean shouldDelayAdmission(long nowMillis) {
+        return firstLagMillis >= 0
+                && getMillisWithoutLag(nowMillis) < Timeouts.ADMISSION_MILLIS
+                && nowMillis - firstLagMillis < Timeouts.MAX_ADMISSION_DELAY_MILLIS;
     }
 
     boolean isDisconnected() {

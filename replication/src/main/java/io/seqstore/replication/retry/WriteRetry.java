@@ -20,6 +20,7 @@ public final class WriteRetry {
     private final Driver driver;
     private @Nullable WriteAttempt attemptInFlight;
     private int attemptCount;
+ private long backoffMillis;
     private long firstUncertainTerm = WriteAttempt.NO_TERM;
     private long attemptedInSyncVersion = -1;
     private long nextAttemptMillis = Long.MIN_VALUE;
@@ -69,6 +70,8 @@ public final class WriteRetry {
         } else if (attemptInFlight == null
                 && primaryNode != null
                 && (nowMillis >= nextAttemptMillis || shard.inSyncVersion() > attemptedInSyncVersion)) {
+            // A new primary may learn of its term a moment after this node, so the backoff starts again.
+            backoffMillis = shard.inSyncVersion() > attemptedInSyncVersion ? 0 : backoffMillis;
             attemptedInSyncVersion = shard.inSyncVersion();
             attemptInFlight = new WriteAttempt(shard.primaryTerm(), attemptCount++, firstUncertainTerm);
             driver.sendAttempt(primaryNode, attemptInFlight);
@@ -81,7 +84,8 @@ public final class WriteRetry {
             return;
         }
         attemptInFlight = null;
-        nextAttemptMillis = nowMillis + Math.min(MAX_BACKOFF_MILLIS, BACKOFF_STEP_MILLIS * attemptCount);
+        backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis + BACKOFF_STEP_MILLIS);
+ nextAttemptMillis = nowMillis + backoffMillis;
         switch (result) {
             case AttemptResult.Completed(WriteResults results) -> {
                 done = true;

@@ -38,6 +38,18 @@ class WriteRetryTest implements WriteRetry.Driver {
     }
 
     @Test
+    void backoffStartsAgainWithANewPrimary() {
+        for (long nowMillis = 0; nowMillis < 900; nowMillis += 100) {
+            retry.advance(FIRST_TERM, nowMillis);
+            retry.onResult(attempts.getLast(), NOT_PRIMARY, nowMillis);
+        }
+        retry.advance(SECOND_TERM, 801);
+        retry.onResult(attempts.getLast(), NOT_PRIMARY, 801);
+        retry.advance(SECOND_TERM, 806);
+        assertThat(attempts).filteredOn(attempt -> attempt.term() == 2).hasSize(2);
+    }
+
+    @Test
     void newTermAbandonsTheAttemptInFlight() {
         retry.advance(FIRST_TERM, 0);
         retry.advance(SECOND_TERM, 1);

@@ -6,7 +6,6 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncRequest;
-import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeDescriptor;
@@ -37,7 +36,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -96,7 +94,8 @@ public final class ControllerClient implements AutoCloseable {
                 leaderRequests,
                 ControllerSettings.getControllers(settings, transport),
                 ClusterWitness.getPath(dataDirectory));
-        shardRequests = new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), executor);
+        shardRequests =
+                new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), executor);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
         usageSampler = new UsageSampler(dataDirectory);
     }
@@ -195,9 +194,8 @@ public final class ControllerClient implements AutoCloseable {
 
     /** Applies {@code changes} atomically and at most once. After status 503 the outcome is unknown. */
     public CompletableFuture<ClusterMetadata> executeTransaction(List<? extends MetadataChange> changes) {
-        return executeCommand(new Command.Transaction(
-                ThreadLocalRandom.current().nextLong(),
-                List.copyOf(changes)));
+        return executeCommand(
+                new Command.Transaction(ThreadLocalRandom.current().nextLong(), List.copyOf(changes)));
     }
 
     /** Commits {@code command} and returns metadata that contains its effect. */

@@ -299,8 +299,8 @@ public final class Transport implements AutoCloseable {
         connection.enqueueFrame(createHandshake(route.lane).toFrame());
         long nowNanos = System.nanoTime();
         long intervalNanos = route.lane == Lane.CONTROL ? 0 : RECONNECT_INTERVAL_NANOS;
- long connectNanos = connectTimesNanos.merge(
-                route, nowNanos, (previous, now) -> Math.max(now, previous + intervalNanos));
+        long connectNanos =
+                connectTimesNanos.merge(route, nowNanos, (previous, now) -> Math.max(now, previous + intervalNanos));
         EventLoop eventLoop = selectEventLoop(route.lane);
         eventLoop.schedule(
                 () -> connectExecutor.execute(() -> openChannel(route, connection, eventLoop)),

@@ -25,7 +25,7 @@ final class RequestSender {
 
     private static final long BUILD_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
- private final RunContext context;
+    private final RunContext context;
     private final TextBuffer body = new TextBuffer();
     private int itemCount;
     private long sendNanos;

@@ -1,19 +1,18 @@
 package io.seqstore.controller.client;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.Set;
 import io.seqstore.common.ShardId;
 import io.seqstore.controller.state.Command;
-import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /**
  * Sends a node's in-sync requests and copy reports in batches, until they are committed. It keeps the newest of each kind
@@ -35,7 +34,8 @@ public final class ShardRequestBatcher {
     private final Set<Key> keysInFlight = new HashSet<>();
     private int inFlightBatchCount;
 
-    public ShardRequestBatcher(Function<List<Command>, CompletableFuture<?>> sender, ScheduledExecutorService executor) {
+    public ShardRequestBatcher(
+            Function<List<Command>, CompletableFuture<?>> sender, ScheduledExecutorService executor) {
         this.sender = sender;
         this.executor = executor;
     }
@@ -54,7 +54,7 @@ public final class ShardRequestBatcher {
             return;
         }
         Map<Key, Command> batch = new HashMap<>();
-        for (Key key : unsentCommands.keySet()) {
+        for (Key key : List.copyOf(unsentCommands.keySet())) {
             if (batch.size() < MAX_BATCH_SIZE && keysInFlight.add(key)) {
                 batch.put(key, unsentCommands.remove(key));
             }
@@ -65,7 +65,10 @@ public final class ShardRequestBatcher {
                 if (failure != null) {
                     batch.forEach(unsentCommands::putIfAbsent);
                 }
-                executor.schedule(() -> finishBatch(batch.keySet()), failure == null ? 0 : RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                executor.schedule(
+                        () -> finishBatch(batch.keySet()),
+                        failure == null ? 0 : RETRY_DELAY_MILLIS,
+                        TimeUnit.MILLISECONDS);
             });
         }
     }

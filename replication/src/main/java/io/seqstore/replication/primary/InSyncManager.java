@@ -93,8 +93,10 @@ final class InSyncManager {
         boolean unresponsive = health.isDisconnected()
                 || (peer.isRequired() ? health.isOverdue() : health.getStallMillis() >= Timeouts.STALL_MILLIS)
                 || health.getSilenceMillis(copy.getNowMillis()) > Timeouts.SESSION_MILLIS;
-        boolean stillSlow = copy.hasMinInSyncCopies() && (peer.removedAsSlow
- ? health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS : health.shouldDelayAdmission(copy.getNowMillis()));
+        boolean stillSlow = copy.hasMinInSyncCopies()
+                && (peer.removedAsSlow
+                        ? health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS
+                        : health.shouldDelayAdmission(copy.getNowMillis()));
         if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
             peer.endSession(copy.getNowMillis());
         } else if (!peer.isRequired() && session.isCaughtUp() && !stillSlow) {

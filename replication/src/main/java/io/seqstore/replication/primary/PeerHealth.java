@@ -8,7 +8,7 @@ final class PeerHealth {
     private final ProgressMonitor confirmationProgress = new ProgressMonitor();
     private ProgressMonitor checkpointProgress = new ProgressMonitor();
     private long firstLagMillis = -1;
- private long lastLagMillis;
+    private long lastLagMillis;
     private long lastMessageMillis;
     private long unresponsiveUntilMillis;
     private boolean disconnected;
@@ -41,7 +41,7 @@ final class PeerHealth {
         checkpointProgress.addSample(checkpoint, expectedCheckpoint, nowMillis);
         confirmationProgress.addSample(round, expectedRound, nowMillis);
         if (checkpointProgress.isLagging()) {
- firstLagMillis = firstLagMillis < 0 ? nowMillis : firstLagMillis;
+            firstLagMillis = firstLagMillis < 0 ? nowMillis : firstLagMillis;
             lastLagMillis = nowMillis;
         }
         if (checkpointProgress.isHalfOverdue() || confirmationProgress.isHalfOverdue()) {

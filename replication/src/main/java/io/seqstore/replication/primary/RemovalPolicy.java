@@ -41,7 +41,10 @@ final class RemovalPolicy {
         } else if (health.isDisconnected()) {
             return new Cause("the connection closed", false);
         } else if (health.isOverdue()) {
-            return new Cause("too slow, last progress " + health.getStallMillis() + " ms ago", false);
+            int slowSyncMillis = copy.getHost().getSlowDiskDetector().getSlowSyncMillis(node.name());
+            return new Cause(
+                    "too slow, with stallMillis=" + health.getStallMillis() + " and slowSyncMillis=" + slowSyncMillis,
+                    false);
         }
         return null;
     }

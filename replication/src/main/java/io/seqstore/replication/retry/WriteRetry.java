@@ -20,7 +20,7 @@ public final class WriteRetry {
     private final Driver driver;
     private @Nullable WriteAttempt attemptInFlight;
     private int attemptCount;
- private long backoffMillis;
+    private long backoffMillis;
     private long firstUncertainTerm = WriteAttempt.NO_TERM;
     private long attemptedInSyncVersion = -1;
     private long nextAttemptMillis = Long.MIN_VALUE;
@@ -85,7 +85,7 @@ public final class WriteRetry {
         }
         attemptInFlight = null;
         backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis + BACKOFF_STEP_MILLIS);
- nextAttemptMillis = nowMillis + backoffMillis;
+        nextAttemptMillis = nowMillis + backoffMillis;
         switch (result) {
             case AttemptResult.Completed(WriteResults results) -> {
                 done = true;

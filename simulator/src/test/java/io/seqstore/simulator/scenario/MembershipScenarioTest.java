@@ -132,6 +132,23 @@ class MembershipScenarioTest extends Scenario {
         assertThat(isInSyncSet(replicaA)).isFalse();
     }
 
+    @Test
+    void returningCopyThatLagsDelaysNoWriteAtFirstButIsAdmittedInBoundedTime() {
+        stopAndAwaitRemoval(replicaA);
+        indexDocument("a");
+        network.holdMessages(envelope -> envelope.receiver().equals(replicaA.getName()));
+        replicaA.startProcess();
+
+        writeWithDelayedDelivery(300, 7);
+        assertThat(isInSyncSet(replicaA)).isFalse();
+        assertThat(getStatus(replicaA).localCheckpoint()).isPositive();
+        assertThat(getStatus(primary).globalCheckpoint())
+                .isEqualTo(getStatus(primary).maxSeqNo());
+
+        writeWithDelayedDelivery(300, 7);
+        assertThat(isInSyncSet(replicaA)).isTrue();
+    }
+
     private void writeWithDelayedDelivery(long delayMillis, int deliveryCount) {
         for (int delivery = 0; delivery < deliveryCount; delivery++) {
             network.holdMessages(envelope -> envelope.receiver().equals(replicaA.getName()));
@@ -142,9 +159,8 @@ class MembershipScenarioTest extends Scenario {
     }
 
     private void writeContinuously(long durationMillis) {
-        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 50) {
-            startWrite(WriteAction.INDEX, "a");
-            scheduler.runFor(50);
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; ) {
+            elapsedMillis += measureMillis(() -> startWrite(WriteAction.INDEX, "a"));
         }
     }
 

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Renders the results of one write request, with its {@code filter_path} applied. */
 record WriteResponse(WriteItems items, BulkResults results, String filterPath, boolean isRefreshForced) {
     private static final int EXPECTED_RESULT_BYTES = 190;
+    private static final int ACTION_COUNT = WriteAction.values().length;
+    private static final int OUTCOME_COUNT = WriteOutcome.values().length;
+
+    private record RecentTemplate(long indexId, int inSyncCopyCount, ResultTemplate template) {}
 
     RestResponse renderSingleResult() {
         if (results.hasFailures()) {
@@ -74,8 +78,7 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
     private boolean appendItems(JsonOutput output, String opening, FilterPath itemFilter) {
         byte[] comma = {','};
         byte[] separator = opening.getBytes(UTF_8);
-        ResultTemplate.Key templateKey = null;
-        ResultTemplate template = null;
+        RecentTemplate[] recentTemplates = new RecentTemplate[ACTION_COUNT * OUTCOME_COUNT];
         for (int i = 0; i < items.getItemCount(); i++) {
             WriteHeader header = items.getHeader(i);
             if (results.getOutcome(i) == WriteOutcome.FAILED) {
@@ -86,11 +89,7 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
                 }
                 continue;
             }
-            ResultTemplate.Key key = createKey(i, header.action());
-            if (template == null || !key.equals(templateKey)) {
-                templateKey = key;
-                template = ResultTemplate.getTemplate(key);
-            }
+            ResultTemplate template = selectTemplate(i, header, recentTemplates);
             if (!template.isEmpty()) {
                 template.appendResult(
                         output.appendRaw(separator), results, i, header.item().id());
@@ -98,6 +97,19 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
             }
         }
         return separator.length == comma.length;
+    }
+
+    /** {@code recentTemplates} has one entry per action and outcome, so that a mixed bulk rarely uses the shared cache. */
+    private ResultTemplate selectTemplate(int itemIndex, WriteHeader header, RecentTemplate[] recentTemplates) {
+        int slot = header.action().ordinal() * OUTCOME_COUNT + results.getOutcome(itemIndex).ordinal();
+        long indexId = header.target().getIndex().indexId();
+        int inSyncCopyCount = results.getInSyncCopyCount(itemIndex);
+        RecentTemplate recent = recentTemplates[slot];
+        if (recent == null || recent.indexId != indexId || recent.inSyncCopyCount != inSyncCopyCount) {
+            recent = new RecentTemplate(indexId, inSyncCopyCount, ResultTemplate.getTemplate(createKey(itemIndex, header.action())));
+            recentTemplates[slot] = recent;
+        }
+        return recent.template;
     }
 
     private ResultTemplate.Key createKey(int itemIndex, @Nullable WriteAction bulkAction) {

@@ -17,7 +17,8 @@ These were compared on paper.
 | **Restart within the process after a probe succeeds** | The recovery path that the simulator and the fault tests already cover. Its cost is that healthy copies restart too, after a handoff. |
 
 A read error now counts as corruption, as an unreadable mapping already did. Otherwise a bad sector would restart its node
-after every scrub and never be repaired. A compaction now checks the free space first, since it would have filled the disk
+after every scrub and never be repaired. At first it also wrote the `corrupt` file; review showed that a briefly detached
+volume would then put an intact last copy behind a salvage. A compaction now checks the free space first, since it would have filled the disk
 again after each restart.
 
 ## Salvage

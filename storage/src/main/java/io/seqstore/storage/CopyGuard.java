@@ -7,6 +7,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.storage.history.FileReclaimer;
 import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.UnreadableFileException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,7 +57,7 @@ final class CopyGuard {
 
     boolean hasIoFailure() {
         StoreException cause = failure;
-        return cause != null && !(cause instanceof CorruptDataException) && cause.getCause() instanceof IOException;
+        return cause != null && !isPermanentCorruption(cause) && cause.getCause() instanceof IOException;
     }
 
     /** Returns whether recovery will omit the copy. */
@@ -114,7 +115,7 @@ final class CopyGuard {
         return switch (cause) {
             case ClosedByInterruptException _ ->
                 StoreException.ofUnavailableShard("I/O on shard " + shardId + " was interrupted");
-            case CorruptDataException _, EOFException _, NoSuchFileException _ ->
+            case CorruptDataException _, EOFException _, NoSuchFileException _, UnreadableFileException _ ->
                 recordFailure(new CorruptDataException(directory.path() + " is corrupt: " + cause, cause));
             default ->
                 recordFailure(new StoreException(
@@ -126,6 +127,11 @@ final class CopyGuard {
         closed = true;
     }
 
+    /** A primary rebuilds an unreadable copy like a corrupt one, but a restart opens it again. */
+    private static boolean isPermanentCorruption(StoreException failure) {
+        return failure instanceof CorruptDataException && !(failure.getCause() instanceof UnreadableFileException);
+    }
+
     private StoreException recordFailure(StoreException cause) {
         synchronized (this) {
             if (!isUsable()) {
@@ -133,7 +139,7 @@ final class CopyGuard {
             }
             failure = cause;
             LOGGER.error("the local copy of shard {} failed", shardId, cause);
-            if (cause instanceof CorruptDataException) {
+            if (isPermanentCorruption(cause)) {
                 try {
                     CopyDirectories.markCorrupt(directory, cause.getReason());
                     markedCorrupt = true;

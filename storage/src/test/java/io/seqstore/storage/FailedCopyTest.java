@@ -60,6 +60,20 @@ class FailedCopyTest {
     }
 
     @Test
+    void readErrorRequestsRebuildButRestartRecoversCopy() throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(5);
+        test.copy.flush();
+        test.disk.setReadsFailing(true);
+        assertThatThrownBy(() -> test.copy.readBatches(0, 0, 1)).isInstanceOf(CorruptDataException.class);
+        assertThat(test.storage.hasIoFailure()).isTrue();
+
+        test.disk.setReadsFailing(false);
+        test.restartProcess();
+        test.model.verifyHistory(test.copy);
+    }
+
+    @Test
     void compactionWaitsForFreeSpace() throws IOException {
         TestStorage test = new TestStorage(1);
         test.writeStableBatches(100);

@@ -101,12 +101,14 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
 
     /** {@code recentTemplates} has one entry per action and outcome, so that a mixed bulk rarely uses the shared cache. */
     private ResultTemplate selectTemplate(int itemIndex, WriteHeader header, RecentTemplate[] recentTemplates) {
-        int slot = header.action().ordinal() * OUTCOME_COUNT + results.getOutcome(itemIndex).ordinal();
+        int slot = header.action().ordinal() * OUTCOME_COUNT
+                + results.getOutcome(itemIndex).ordinal();
         long indexId = header.target().getIndex().indexId();
         int inSyncCopyCount = results.getInSyncCopyCount(itemIndex);
         RecentTemplate recent = recentTemplates[slot];
         if (recent == null || recent.indexId != indexId || recent.inSyncCopyCount != inSyncCopyCount) {
-            recent = new RecentTemplate(indexId, inSyncCopyCount, ResultTemplate.getTemplate(createKey(itemIndex, header.action())));
+            recent = new RecentTemplate(
+                    indexId, inSyncCopyCount, ResultTemplate.getTemplate(createKey(itemIndex, header.action())));
             recentTemplates[slot] = recent;
         }
         return recent.template;

@@ -33,7 +33,12 @@ public final class MemoryDisk implements Disk {
     private final Map<Path, MemoryInode> durableEntries = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private volatile FaultHook faultHook = (operation, path) -> {};
+    private volatile boolean readsFailing;
     private volatile long usableBytes = Long.MAX_VALUE;
+
+    public void setReadsFailing(boolean readsFailing) {
+        this.readsFailing = readsFailing;
+    }
 
     public void setUsableBytes(long usableBytes) {
         this.usableBytes = usableBytes;
@@ -187,6 +192,9 @@ public final class MemoryDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer target) throws IOException {
+            if (readsFailing) {
+                throw new IOException("injected read error in " + path);
+            }
             if (offset + target.remaining() > inode.getSize()) {
                 throw new EOFException(path + " ends before offset=" + (offset + target.remaining()));
             }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.seqstore.common.CorruptDataException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -57,9 +57,10 @@ public final class OpenFileCache {
                     if (e instanceof ClosedByInterruptException) {
                         throw e;
                     }
+                } catch (EOFException e) {
+                    throw e;
                 } catch (IOException e) {
-                    // Opening the copy again would not repair a media error.
-                    throw new CorruptDataException("cannot read offset=" + offset + " of " + path + ": " + e, e);
+                    throw new UnreadableFileException("cannot read offset=" + offset + " of " + path + ": " + e, e);
                 }
             }
         }

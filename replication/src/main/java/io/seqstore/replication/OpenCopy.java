@@ -1,5 +1,7 @@
 package io.seqstore.replication;
 
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -71,12 +73,13 @@ final class OpenCopy {
             return;
         }
         if (message.term() > log.getTerm()) {
-            if (message.payload() instanceof ToPrimary) {
-                return; // The metadata that promotes this copy has not arrived yet.
+            if (!(message.payload() instanceof ToReplica)) {
+ return; // The metadata that may promote this copy has not arrived yet.
             }
             followTerm(message.term());
         }
-        role.onMessage(senderNode, message);
+        if (!(message.payload() instanceof WitnessPayload.Confirmation confirmation)) { role.onMessage(senderNode, message); }
+else if (message.replicaIncarnation() == context.getIncarnation()) { context.getReads().onWitnessConfirmation(message.sessionId(), confirmation.barrierId()); }
     }
 
     void flush() {

@@ -56,7 +56,7 @@ final class PayloadCodec {
                         reader.readSignedVarLong(),
                         reader.readBoolean());
             case 5 -> new ConfirmTerm(reader.readVarLong());
-            case 6 -> new BarrierPassed(reader.readVarLong(), reader.readSignedVarLong());
+            case 6 -> new BarrierPassed(reader.readVarLong(), reader.readSignedVarLong(), reader.readList(WireReader::readVarLong));
             case 7 -> new BarrierDenied(reader.readVarLong());
             case 8 ->
                 new SnapshotOffer(
@@ -78,10 +78,12 @@ final class PayloadCodec {
                         reader.readVarInt());
             case 34 -> new GapReport(reader.readVarLong(), RangeSet.readFrom(reader), reader.readSignedVarLong());
             case 35 -> new TermConfirmed(reader.readVarLong());
-            case 36 -> new BarrierRequest(reader.readVarLong());
+            case 36 -> new BarrierRequest(reader.readVarLong(), reader.readList(WireReader::readVarLong));
             case 37 -> new ChunkRequest(reader.readVarLong());
             case 38 -> new CopyFailed(reader.readString());
-            default -> throw new CorruptDataException("shard message has unknown tag=" + tag);
+            case 64 -> new WitnessPayload.Request(reader.readVarLong());
+case 65 -> new WitnessPayload.Confirmation(reader.readVarLong());
+default -> throw new CorruptDataException("shard message has unknown tag=" + tag);
         };
     }
 
@@ -113,7 +115,7 @@ final class PayloadCodec {
             case BarrierPassed passed ->
                 writer.writeByte(6)
                         .writeVarLong(passed.barrierId())
-                        .writeSignedVarLong(passed.highestAcknowledgedSeqNo());
+                        .writeSignedVarLong(passed.highestAcknowledgedSeqNo()).writeCollection(passed.witnessSessionIds(), PayloadCodec::writeSessionId);
             case BarrierDenied denied -> writer.writeByte(7).writeVarLong(denied.barrierId());
             case SnapshotOffer offer -> {
                 writer.writeByte(8).writeByteArray(offer.descriptor()).writeVarLong(offer.totalBytes());
@@ -139,9 +141,13 @@ final class PayloadCodec {
                 writer.writeSignedVarLong(report.retentionFloor());
             }
             case TermConfirmed confirmed -> writer.writeByte(35).writeVarLong(confirmed.round());
-            case BarrierRequest request -> writer.writeByte(36).writeVarLong(request.barrierId());
+            case BarrierRequest request -> writer.writeByte(36).writeVarLong(request.barrierId()).writeCollection(request.witnessSessionIds(), PayloadCodec::writeSessionId);
+case WitnessPayload.Request request -> writer.writeByte(64).writeVarLong(request.barrierId());
+case WitnessPayload.Confirmation confirmation -> writer.writeByte(65).writeVarLong(confirmation.barrierId());
             case ChunkRequest request -> writer.writeByte(37).writeVarLong(request.offset());
             case CopyFailed failed -> writer.writeByte(38).writeString(failed.reason());
         }
     }
+
+private static void writeSessionId(Long sessionId, WireWriter writer) { writer.writeVarLong(sessionId); }
 }

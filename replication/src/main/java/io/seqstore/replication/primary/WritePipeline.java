@@ -123,7 +123,7 @@ final class WritePipeline {
         }
         awaitingBarrier.removeIf(write -> {
             boolean passed =
-                    confirmation.pollRound(write.round(), null) && write.lastSeqNo() <= log.getGlobalCheckpoint();
+                    confirmation.pollRound(write.round(), null, List.of()) && write.lastSeqNo() <= log.getGlobalCheckpoint();
             if (passed) {
                 write.callback().accept(new AttemptResult.Completed(write.results()));
             }

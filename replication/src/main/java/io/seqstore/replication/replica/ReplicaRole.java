@@ -1,5 +1,6 @@
 package io.seqstore.replication.replica;
 
+import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
@@ -60,7 +61,7 @@ public final class ReplicaRole implements Role {
     public void onMessage(String senderNode, ShardMessage message) {
         switch (message.payload()) {
             case ToReplica.BarrierPassed passed ->
-                copy.getReads().onBarrierPassed(passed.barrierId(), passed.highestAcknowledgedSeqNo());
+                copy.getReads().onBarrierPassed(passed);
             case ToReplica.BarrierDenied denied -> copy.getReads().onBarrierDenied(denied.barrierId());
             case ToReplica payload -> {
                 if (payload instanceof ToReplica.Reconcile request
@@ -72,17 +73,19 @@ public final class ReplicaRole implements Role {
                     onSessionMessage(session, payload);
                 }
             }
-            case ToPrimary _ -> {}
+            case WitnessPayload.Request request -> {
+if (session != null) { copy.sendMessage(senderNode, message.replicaIncarnation(), session.id, new WitnessPayload.Confirmation(request.barrierId())); } }
+case ToPrimary _, WitnessPayload.Confirmation _ -> {}
         }
     }
 
     @Override
-    public void requestBarrier(long barrierId) {
+    public void requestBarrier(ToPrimary.BarrierRequest request) {
         String primaryNode =
                 session != null ? session.primaryNode : copy.getShard().primaryNode();
         if (primaryNode != null && !primaryNode.equals(copy.getNodeName())) {
             copy.sendMessage(
-                    primaryNode, copy.getIncarnation(), getSessionId(), new ToPrimary.BarrierRequest(barrierId));
+                    primaryNode, copy.getIncarnation(), getSessionId(), request);
         }
     }
 

@@ -1,5 +1,14 @@
 package io.seqstore.client;
 
+import java.util.concurrent.Future;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Deque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -45,7 +54,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** A blocking, thread-safe HTTP client for one node. It never resends a request. */
+/** A thread-safe HTTP client for one node. It never resends a request. */
 public final class RestClient implements AutoCloseable {
     public static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -59,14 +68,18 @@ public final class RestClient implements AutoCloseable {
     private final URI url;
     private final String pathPrefix;
     private final @Nullable String authorization;
-    private final SimpleChannelPool channels;
+    private final Bootstrap bootstrap;
+private final List<ChannelPool> pools = new ArrayList<>();
 
-    public RestClient(URI url, ClientCredentials credentials) throws IOException {
+/** The idle connections of one event loop, which owns them. A request that starts on that loop changes no thread. */
+private record ChannelPool(EventLoop eventLoop, Deque<Channel> idleChannels) {}
+
+public RestClient(URI url, ClientCredentials credentials) throws IOException {
         boolean secure = "https".equals(url.getScheme());
         if (url.getHost() == null || !(secure || "http".equals(url.getScheme()))) {
             throw new IllegalArgumentException("expected a URL such as http://127.0.0.1:9200, found [" + url + "]");
         }
-        this.url = url;
+        this.url = url; EVENT_LOOPS.forEach(eventLoop -> pools.add(new ChannelPool((EventLoop) eventLoop, new ArrayDeque<>())));
         pathPrefix = url.getRawPath().replaceAll("/+$", "");
         authorization = credentials.authorization();
         int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
@@ -76,14 +89,11 @@ public final class RestClient implements AutoCloseable {
                         .trustManager(caCertificate == null ? null : caCertificate.toFile())
                         .build()
                 : null;
-        Bootstrap bootstrap = new Bootstrap()
+        bootstrap = new Bootstrap()
                 .group(EVENT_LOOPS)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5_000)
-                .remoteAddress(url.getHost(), port);
-        channels = new SimpleChannelPool(bootstrap, new AbstractChannelPoolHandler() {
-            @Override
-            public void channelCreated(Channel channel) {
+                .remoteAddress(url.getHost(), port).handler(new ChannelInitializer<>() { @Override protected void initChannel(Channel channel) {
                 if (sslContext != null) {
                     channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), url.getHost(), port));
                 }
@@ -133,9 +143,10 @@ public final class RestClient implements AutoCloseable {
      *
      * @throws ConnectException if the request was not sent; after any other exception its outcome is unknown
      */
-    public ClientResponse sendRequest(String method, String path, ByteBuf body, boolean gzipped, Duration timeout)
-            throws IOException {
-        FullHttpRequest request = new DefaultFullHttpRequest(
+    public ClientResponse sendRequest(String method, String path, ByteBuf body, boolean gzipped, Duration timeout) throws IOException { return awaitResult(startRequest(method, path, body, gzipped, timeout)); }
+
+/** As {@link #sendRequest}, without blocking. The future completes on an I/O thread. */
+public CompletableFuture<ClientResponse> startRequest(String method, String path, ByteBuf body, boolean gzipped, Duration timeout) { FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), pathPrefix + path, body.duplicate());
         request.headers()
                 .set(HttpHeaderNames.HOST, url.getRawAuthority())
@@ -150,50 +161,48 @@ public final class RestClient implements AutoCloseable {
             request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
         }
         CompletableFuture<ClientResponse> response = new CompletableFuture<>();
-        var acquired = channels.acquire();
-        acquired.addListener(ignored -> {
-            if (!acquired.isSuccess()) {
-                response.completeExceptionally(new ConnectException(
-                        "cannot connect to " + url + ": " + acquired.cause().getMessage()));
-                return;
-            }
-            Channel channel = acquired.getNow();
-            channel.attr(RESPONSE).set(response);
-            response.whenComplete((result, failure) -> {
-                if (failure != null) {
-                    channel.close();
-                }
-                channels.release(channel);
-            });
-            channel.writeAndFlush(request.retain(), channel.voidPromise());
-        });
-        return awaitResponse(response, timeout);
-    }
+        for (ChannelPool pool : pools) {
+  if (pool.eventLoop.inEventLoop()) { acquireChannel(pool, request, timeout, response); return response; }
+}
+ChannelPool pool = pools.get(Math.floorMod(Thread.currentThread().threadId(), pools.size()));
+pool.eventLoop.execute(() -> acquireChannel(pool, request, timeout, response));
+return response;
+}
 
-    @Override
-    public void close() {
-        channels.close();
-    }
+/** Blocks until a request, or a stage that depends on one, completes. */
+public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> result) throws IOException {
+try { return result.get(); }
+catch (ExecutionException e) { throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause()); }
+catch (InterruptedException e) { result.cancel(false); Thread.currentThread().interrupt(); throw new IOException("interrupted while waiting for a response", e); }
+}
 
-    private ClientResponse awaitResponse(CompletableFuture<ClientResponse> response, Duration timeout)
-            throws IOException {
-        try {
-            return response.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof ConnectException notSent
-                    ? notSent
-                    : new IOException("request to " + url + " failed: " + e.getCause(), e);
-        } catch (TimeoutException e) {
-            response.cancel(false);
-            throw new IOException("no response from " + url + " within " + timeout.toSeconds() + " s", e);
-        } catch (InterruptedException e) {
-            response.cancel(false);
-            Thread.currentThread().interrupt();
-            throw new IOException("interrupted while waiting for " + url, e);
-        }
-    }
+@Override
+public void close() { pools.forEach(pool -> pool.eventLoop.execute(() -> pool.idleChannels.forEach(Channel::close))); }
 
-    private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+private void acquireChannel(ChannelPool pool, FullHttpRequest request, Duration timeout, CompletableFuture<ClientResponse> response) {
+Channel idle;
+while ((idle = pool.idleChannels.pollFirst()) != null) { if (idle.isActive()) { writeRequest(pool, idle, request, timeout, response); return; } }
+ChannelFuture connected = bootstrap.clone(pool.eventLoop).connect();
+connected.addListener(ignored -> {
+ if (connected.isSuccess()) { writeRequest(pool, connected.channel(), request, timeout, response); }
+ else { response.completeExceptionally(new ConnectException("cannot connect to " + url + ": " + connected.cause().getMessage())); }
+});
+}
+
+private void writeRequest(ChannelPool pool, Channel channel, FullHttpRequest request, Duration timeout, CompletableFuture<ClientResponse> response) {
+Future<?> timer = pool.eventLoop.schedule(() -> response.completeExceptionally(new IOException("no response from " + url + " within " + timeout.toSeconds() + " s")), timeout.toNanos(), TimeUnit.NANOSECONDS);
+response.whenComplete((result, failure) -> { if (failure != null) { channel.close(); } });
+CompletableFuture<ClientResponse> received = new CompletableFuture<>();
+received.whenComplete((result, failure) -> {
+  timer.cancel(false);
+  if (failure == null) { pool.idleChannels.addFirst(channel); response.complete(result); }
+  else { response.completeExceptionally(new IOException("request to " + url + " failed: " + failure, failure)); }
+});
+channel.attr(RESPONSE).set(received);
+channel.writeAndFlush(request.retain(), channel.voidPromise());
+}
+
+private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
             if (message.decoderResult().isFailure()) {

@@ -1,5 +1,8 @@
 package io.seqstore.client.bench;
 
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,7 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /** Gets loaded documents, singly or with {@code _mget}, and compares each source. */
-final class GetWorkload implements Workload {
+final class GetWorkload implements AsyncWorkload {
     private static final String SOURCE_KEY = "\"_source\":";
 
     private final RunContext context;
@@ -27,37 +30,34 @@ final class GetWorkload implements Workload {
     }
 
     @Override
-    public int executeRequest(RequestSender sender, RandomGenerator random) throws IOException {
+    public CompletableFuture<Integer> startRequest(RequestSender sender, RandomGenerator random) {
         int[] keys = new int[getDocumentsPerRequest()];
         Arrays.setAll(keys, index -> loadedKeys.sampleKey(random));
-        ClientResponse response;
+        CompletableFuture<Optional<ClientResponse>> response;
         if (keys.length == 1) {
-            response = sender.sendRequest("GET", loadedKeys.getDocumentPath(keys[0]), 1, false);
+            response = sender.startRequest("GET", loadedKeys.getDocumentPath(keys[0]), 1, false);
         } else {
             sender.addAscii(Arrays.stream(keys)
                     .mapToObj(context::formatId)
                     .collect(Collectors.joining("\",\"", "{\"ids\":[\"", "\"]}")));
-            response = sender.sendRequest("POST", loadedKeys.getIndexPath() + "/_mget", keys.length, false);
+            response = sender.startRequest("POST", loadedKeys.getIndexPath() + "/_mget", keys.length, false);
         }
-        if (response == null) {
-            return 0;
-        }
-        if (!hasExactSources(new String(response.body(), UTF_8), keys)) {
-            JsonNode body = response.parseJson();
-            for (int index = 0; index < keys.length; index++) {
-                context.checkDocument(
-                        keys.length == 1 ? body : body.path("docs").path(index), keys[index]);
-            }
-        }
-        return keys.length;
-    }
+        return response.thenApply(received -> { received.ifPresent(documents -> checkResponse(documents, keys)); return received.isPresent() ? keys.length : 0; });
+}
 
-    @Override
+@Override
     public void verifyFinalState() throws IOException {
         loadedKeys.verifyDocumentCount();
     }
 
-    /** Returns whether the response has the sources of {@code keys} verbatim and in order, which avoids parsing it. */
+    private void checkResponse(ClientResponse response, int[] keys) {
+if (hasExactSources(new String(response.body(), UTF_8), keys)) { return; }
+try { JsonNode body = response.parseJson();
+for (int index = 0; index < keys.length; index++) { context.checkDocument(keys.length == 1 ? body : body.path("docs").path(index), keys[index]); }
+} catch (IOException e) { throw new UncheckedIOException(e); }
+}
+
+/** Returns whether the response has the sources of {@code keys} verbatim and in order, which avoids parsing it. */
     private boolean hasExactSources(String response, int[] keys) {
         int position = 0;
         for (int key : keys) {

@@ -1,5 +1,7 @@
 package io.seqstore.client.bench;
 
+import io.seqstore.client.RestClient;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -120,7 +122,12 @@ final class LoadPhase {
     private void runWriter(RandomGenerator random, long startNanos, long endNanos) throws IOException {
         RequestSender sender = new RequestSender(context);
         boolean fixedRate = context.options().documentsPerSecond > 0;
-        double intervalNanos =
+        if (!fixedRate && workload instanceof AsyncWorkload asyncWorkload) {
+CompletableFuture<Boolean> finished = new CompletableFuture<>();
+chainRequests(asyncWorkload, sender, random, endNanos, finished);
+RestClient.awaitResult(finished);
+return; }
+double intervalNanos =
                 fixedRate ? 1e9 * workload.getDocumentsPerRequest() / context.options().documentsPerSecond : 0;
         while (true) {
             long intendedNanos = startNanos + (long) (nextRequestNumber.getAndIncrement() * intervalNanos);
@@ -134,7 +141,16 @@ final class LoadPhase {
         }
     }
 
-    private void recordSample(PrintWriter timeline) {
+    private void chainRequests(AsyncWorkload asyncWorkload, RequestSender sender, RandomGenerator random, long endNanos, CompletableFuture<Boolean> finished) {
+if (System.nanoTime() >= endNanos) { finished.complete(true); return; }
+asyncWorkload.startRequest(sender, random).thenAccept(answeredCount -> {
+documentCount.add(answeredCount);
+recorder.recordValue((sender.getResponseNanos() - sender.getSendNanos()) / 1000);
+chainRequests(asyncWorkload, sender, random, endNanos, finished);
+}).whenComplete((ignored, failure) -> { if (failure != null) { finished.completeExceptionally(failure); } });
+}
+
+private void recordSample(PrintWriter timeline) {
         Histogram interval = recorder.getIntervalHistogram();
         latency.add(interval);
         long currentCount = documentCount.sum();

@@ -1,14 +1,5 @@
 package io.seqstore.client;
 
-import java.util.concurrent.Future;
-import io.netty.channel.EventLoop;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelFuture;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.Deque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,14 +9,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.pool.AbstractChannelPoolHandler;
-import io.netty.channel.pool.SimpleChannelPool;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -48,10 +40,14 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** A thread-safe HTTP client for one node. It never resends a request. */
@@ -69,17 +65,18 @@ public final class RestClient implements AutoCloseable {
     private final String pathPrefix;
     private final @Nullable String authorization;
     private final Bootstrap bootstrap;
-private final List<ChannelPool> pools = new ArrayList<>();
+    private final List<ChannelPool> pools = new ArrayList<>();
 
-/** The idle connections of one event loop, which owns them. A request that starts on that loop changes no thread. */
-private record ChannelPool(EventLoop eventLoop, Deque<Channel> idleChannels) {}
+    /** The idle connections of one event loop, which owns them. A request that starts on that loop changes no thread. */
+    private record ChannelPool(EventLoop eventLoop, Deque<Channel> idleChannels) {}
 
-public RestClient(URI url, ClientCredentials credentials) throws IOException {
+    public RestClient(URI url, ClientCredentials credentials) throws IOException {
         boolean secure = "https".equals(url.getScheme());
         if (url.getHost() == null || !(secure || "http".equals(url.getScheme()))) {
             throw new IllegalArgumentException("expected a URL such as http://127.0.0.1:9200, found [" + url + "]");
         }
-        this.url = url; EVENT_LOOPS.forEach(eventLoop -> pools.add(new ChannelPool((EventLoop) eventLoop, new ArrayDeque<>())));
+        this.url = url;
+        EVENT_LOOPS.forEach(eventLoop -> pools.add(new ChannelPool((EventLoop) eventLoop, new ArrayDeque<>())));
         pathPrefix = url.getRawPath().replaceAll("/+$", "");
         authorization = credentials.authorization();
         int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
@@ -93,17 +90,20 @@ public RestClient(URI url, ClientCredentials credentials) throws IOException {
                 .group(EVENT_LOOPS)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5_000)
-                .remoteAddress(url.getHost(), port).handler(new ChannelInitializer<>() { @Override protected void initChannel(Channel channel) {
-                if (sslContext != null) {
-                    channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), url.getHost(), port));
-                }
-                channel.pipeline()
-                        .addLast(
-                                new HttpClientCodec(4096, 65_536, 1 << 20),
-                                new HttpObjectAggregator(1 << 30),
-                                new ResponseHandler());
-            }
-        });
+                .remoteAddress(url.getHost(), port)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (sslContext != null) {
+                            channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), url.getHost(), port));
+                        }
+                        channel.pipeline()
+                                .addLast(
+                                        new HttpClientCodec(4096, 65_536, 1 << 20),
+                                        new HttpObjectAggregator(1 << 30),
+                                        new ResponseHandler());
+                    }
+                });
     }
 
     /** Encodes {@code text} as one path segment or query value. */
@@ -143,10 +143,15 @@ public RestClient(URI url, ClientCredentials credentials) throws IOException {
      *
      * @throws ConnectException if the request was not sent; after any other exception its outcome is unknown
      */
-    public ClientResponse sendRequest(String method, String path, ByteBuf body, boolean gzipped, Duration timeout) throws IOException { return awaitResult(startRequest(method, path, body, gzipped, timeout)); }
+    public ClientResponse sendRequest(String method, String path, ByteBuf body, boolean gzipped, Duration timeout)
+            throws IOException {
+        return awaitResult(startRequest(method, path, body, gzipped, timeout));
+    }
 
-/** As {@link #sendRequest}, without blocking. The future completes on an I/O thread. */
-public CompletableFuture<ClientResponse> startRequest(String method, String path, ByteBuf body, boolean gzipped, Duration timeout) { FullHttpRequest request = new DefaultFullHttpRequest(
+    /** As {@link #sendRequest}, without blocking. The future completes on an I/O thread. */
+    public CompletableFuture<ClientResponse> startRequest(
+            String method, String path, ByteBuf body, boolean gzipped, Duration timeout) {
+        FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), pathPrefix + path, body.duplicate());
         request.headers()
                 .set(HttpHeaderNames.HOST, url.getRawAuthority())
@@ -162,47 +167,85 @@ public CompletableFuture<ClientResponse> startRequest(String method, String path
         }
         CompletableFuture<ClientResponse> response = new CompletableFuture<>();
         for (ChannelPool pool : pools) {
-  if (pool.eventLoop.inEventLoop()) { acquireChannel(pool, request, timeout, response); return response; }
-}
-ChannelPool pool = pools.get(Math.floorMod(Thread.currentThread().threadId(), pools.size()));
-pool.eventLoop.execute(() -> acquireChannel(pool, request, timeout, response));
-return response;
-}
+            if (pool.eventLoop.inEventLoop()) {
+                acquireChannel(pool, request, timeout, response);
+                return response;
+            }
+        }
+        ChannelPool pool = pools.get(Math.floorMod(Thread.currentThread().threadId(), pools.size()));
+        pool.eventLoop.execute(() -> acquireChannel(pool, request, timeout, response));
+        return response;
+    }
 
-/** Blocks until a request, or a stage that depends on one, completes. */
-public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> result) throws IOException {
-try { return result.get(); }
-catch (ExecutionException e) { throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause()); }
-catch (InterruptedException e) { result.cancel(false); Thread.currentThread().interrupt(); throw new IOException("interrupted while waiting for a response", e); }
-}
+    /** Blocks until a request, or a stage that depends on one, completes. */
+    public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> result) throws IOException {
+        try {
+            return result.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+        } catch (InterruptedException e) {
+            result.cancel(false);
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while waiting for a response", e);
+        }
+    }
 
-@Override
-public void close() { pools.forEach(pool -> pool.eventLoop.execute(() -> pool.idleChannels.forEach(Channel::close))); }
+    @Override
+    public void close() {
+        pools.forEach(pool -> pool.eventLoop.execute(() -> pool.idleChannels.forEach(Channel::close)));
+    }
 
-private void acquireChannel(ChannelPool pool, FullHttpRequest request, Duration timeout, CompletableFuture<ClientResponse> response) {
-Channel idle;
-while ((idle = pool.idleChannels.pollFirst()) != null) { if (idle.isActive()) { writeRequest(pool, idle, request, timeout, response); return; } }
-ChannelFuture connected = bootstrap.clone(pool.eventLoop).connect();
-connected.addListener(ignored -> {
- if (connected.isSuccess()) { writeRequest(pool, connected.channel(), request, timeout, response); }
- else { response.completeExceptionally(new ConnectException("cannot connect to " + url + ": " + connected.cause().getMessage())); }
-});
-}
+    private void acquireChannel(
+            ChannelPool pool, FullHttpRequest request, Duration timeout, CompletableFuture<ClientResponse> response) {
+        Channel idle;
+        while ((idle = pool.idleChannels.pollFirst()) != null) {
+            if (idle.isActive()) {
+                writeRequest(pool, idle, request, timeout, response);
+                return;
+            }
+        }
+        ChannelFuture connected = bootstrap.clone(pool.eventLoop).connect();
+        connected.addListener(ignored -> {
+            if (connected.isSuccess()) {
+                writeRequest(pool, connected.channel(), request, timeout, response);
+            } else {
+                response.completeExceptionally(new ConnectException(
+                        "cannot connect to " + url + ": " + connected.cause().getMessage()));
+            }
+        });
+    }
 
-private void writeRequest(ChannelPool pool, Channel channel, FullHttpRequest request, Duration timeout, CompletableFuture<ClientResponse> response) {
-Future<?> timer = pool.eventLoop.schedule(() -> response.completeExceptionally(new IOException("no response from " + url + " within " + timeout.toSeconds() + " s")), timeout.toNanos(), TimeUnit.NANOSECONDS);
-response.whenComplete((result, failure) -> { if (failure != null) { channel.close(); } });
-CompletableFuture<ClientResponse> received = new CompletableFuture<>();
-received.whenComplete((result, failure) -> {
-  timer.cancel(false);
-  if (failure == null) { pool.idleChannels.addFirst(channel); response.complete(result); }
-  else { response.completeExceptionally(new IOException("request to " + url + " failed: " + failure, failure)); }
-});
-channel.attr(RESPONSE).set(received);
-channel.writeAndFlush(request.retain(), channel.voidPromise());
-}
+    private void writeRequest(
+            ChannelPool pool,
+            Channel channel,
+            FullHttpRequest request,
+            Duration timeout,
+            CompletableFuture<ClientResponse> response) {
+        Future<?> timer = pool.eventLoop.schedule(
+                () -> response.completeExceptionally(
+                        new IOException("no response from " + url + " within " + timeout.toSeconds() + " s")),
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+        response.whenComplete((result, failure) -> {
+            if (failure != null) {
+                channel.close();
+            }
+        });
+        CompletableFuture<ClientResponse> received = new CompletableFuture<>();
+        received.whenComplete((result, failure) -> {
+            timer.cancel(false);
+            if (failure == null) {
+                pool.idleChannels.addFirst(channel);
+                response.complete(result);
+            } else {
+                response.completeExceptionally(new IOException("request to " + url + " failed: " + failure, failure));
+            }
+        });
+        channel.attr(RESPONSE).set(received);
+        channel.writeAndFlush(request.retain(), channel.voidPromise());
+    }
 
-private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
             if (message.decoderResult().isFailure()) {

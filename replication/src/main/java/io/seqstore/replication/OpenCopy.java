@@ -1,7 +1,5 @@
 package io.seqstore.replication;
 
-import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -9,7 +7,8 @@ import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.Role;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
-import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.primary.PrimaryRole;
 import io.seqstore.replication.replica.ReplicaRole;
@@ -74,12 +73,15 @@ final class OpenCopy {
         }
         if (message.term() > log.getTerm()) {
             if (!(message.payload() instanceof ToReplica)) {
- return; // The metadata that may promote this copy has not arrived yet.
+                return; // The metadata that may promote this copy has not arrived yet.
             }
             followTerm(message.term());
         }
-        if (!(message.payload() instanceof WitnessPayload.Confirmation confirmation)) { role.onMessage(senderNode, message); }
-else if (message.replicaIncarnation() == context.getIncarnation()) { context.getReads().onWitnessConfirmation(message.sessionId(), confirmation.barrierId()); }
+        if (!(message.payload() instanceof WitnessPayload.Confirmation confirmation)) {
+            role.onMessage(senderNode, message);
+        } else if (message.replicaIncarnation() == context.getIncarnation()) {
+            context.getReads().onWitnessConfirmation(message.sessionId(), confirmation.barrierId());
+        }
     }
 
     void flush() {

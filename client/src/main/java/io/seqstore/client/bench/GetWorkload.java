@@ -1,14 +1,14 @@
 package io.seqstore.client.bench;
 
-import java.io.UncheckedIOException;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.client.ClientResponse;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -42,22 +42,33 @@ final class GetWorkload implements AsyncWorkload {
                     .collect(Collectors.joining("\",\"", "{\"ids\":[\"", "\"]}")));
             response = sender.startRequest("POST", loadedKeys.getIndexPath() + "/_mget", keys.length, false);
         }
-        return response.thenApply(received -> { received.ifPresent(documents -> checkResponse(documents, keys)); return received.isPresent() ? keys.length : 0; });
-}
+        return response.thenApply(received -> {
+            received.ifPresent(documents -> checkResponse(documents, keys));
+            return received.isPresent() ? keys.length : 0;
+        });
+    }
 
-@Override
+    @Override
     public void verifyFinalState() throws IOException {
         loadedKeys.verifyDocumentCount();
     }
 
     private void checkResponse(ClientResponse response, int[] keys) {
-if (hasExactSources(new String(response.body(), UTF_8), keys)) { return; }
-try { JsonNode body = response.parseJson();
-for (int index = 0; index < keys.length; index++) { context.checkDocument(keys.length == 1 ? body : body.path("docs").path(index), keys[index]); }
-} catch (IOException e) { throw new UncheckedIOException(e); }
-}
+        if (hasExactSources(new String(response.body(), UTF_8), keys)) {
+            return;
+        }
+        try {
+            JsonNode body = response.parseJson();
+            for (int index = 0; index < keys.length; index++) {
+                context.checkDocument(
+                        keys.length == 1 ? body : body.path("docs").path(index), keys[index]);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-/** Returns whether the response has the sources of {@code keys} verbatim and in order, which avoids parsing it. */
+    /** Returns whether the response has the sources of {@code keys} verbatim and in order, which avoids parsing it. */
     private boolean hasExactSources(String response, int[] keys) {
         int position = 0;
         for (int key : keys) {

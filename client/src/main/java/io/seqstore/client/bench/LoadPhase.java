@@ -1,7 +1,6 @@
 package io.seqstore.client.bench;
 
 import io.seqstore.client.RestClient;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -123,11 +123,12 @@ final class LoadPhase {
         RequestSender sender = new RequestSender(context);
         boolean fixedRate = context.options().documentsPerSecond > 0;
         if (!fixedRate && workload instanceof AsyncWorkload asyncWorkload) {
-CompletableFuture<Boolean> finished = new CompletableFuture<>();
-chainRequests(asyncWorkload, sender, random, endNanos, finished);
-RestClient.awaitResult(finished);
-return; }
-double intervalNanos =
+            CompletableFuture<Boolean> finished = new CompletableFuture<>();
+            chainRequests(asyncWorkload, sender, random, endNanos, finished);
+            RestClient.awaitResult(finished);
+            return;
+        }
+        double intervalNanos =
                 fixedRate ? 1e9 * workload.getDocumentsPerRequest() / context.options().documentsPerSecond : 0;
         while (true) {
             long intendedNanos = startNanos + (long) (nextRequestNumber.getAndIncrement() * intervalNanos);
@@ -141,16 +142,31 @@ double intervalNanos =
         }
     }
 
-    private void chainRequests(AsyncWorkload asyncWorkload, RequestSender sender, RandomGenerator random, long endNanos, CompletableFuture<Boolean> finished) {
-if (System.nanoTime() >= endNanos) { finished.complete(true); return; }
-asyncWorkload.startRequest(sender, random).thenAccept(answeredCount -> {
-documentCount.add(answeredCount);
-recorder.recordValue((sender.getResponseNanos() - sender.getSendNanos()) / 1000);
-chainRequests(asyncWorkload, sender, random, endNanos, finished);
-}).whenComplete((ignored, failure) -> { if (failure != null) { finished.completeExceptionally(failure); } });
-}
+    private void chainRequests(
+            AsyncWorkload asyncWorkload,
+            RequestSender sender,
+            RandomGenerator random,
+            long endNanos,
+            CompletableFuture<Boolean> finished) {
+        if (System.nanoTime() >= endNanos) {
+            finished.complete(true);
+            return;
+        }
+        asyncWorkload
+                .startRequest(sender, random)
+                .thenAccept(answeredCount -> {
+                    documentCount.add(answeredCount);
+                    recorder.recordValue((sender.getResponseNanos() - sender.getSendNanos()) / 1000);
+                    chainRequests(asyncWorkload, sender, random, endNanos, finished);
+                })
+                .whenComplete((ignored, failure) -> {
+                    if (failure != null) {
+                        finished.completeExceptionally(failure);
+                    }
+                });
+    }
 
-private void recordSample(PrintWriter timeline) {
+    private void recordSample(PrintWriter timeline) {
         Histogram interval = recorder.getIntervalHistogram();
         latency.add(interval);
         long currentCount = documentCount.sum();

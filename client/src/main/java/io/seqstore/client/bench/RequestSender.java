@@ -1,25 +1,25 @@
 package io.seqstore.client.bench;
 
-import io.seqstore.client.RestClient;
-import java.io.UncheckedIOException;
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seqstore.client.BulkResponseParser;
 import io.seqstore.client.BulkResponseParser.ItemResult;
 import io.seqstore.client.ClientResponse;
+import io.seqstore.client.RestClient;
 import io.seqstore.client.generator.TextBuffer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -103,43 +103,67 @@ final class RequestSender {
 
     /** Resends while the request certainly had no effect. Returns a response with status 2xx or 404, or null on failure. */
     @Nullable
-    ClientResponse sendRequest(String method, String path, int documentCount, boolean gzip) throws IOException { return RestClient.awaitResult(startRequest(method, path, documentCount, gzip)).orElse(null); }
+    ClientResponse sendRequest(String method, String path, int documentCount, boolean gzip) throws IOException {
+        return RestClient.awaitResult(startRequest(method, path, documentCount, gzip))
+                .orElse(null);
+    }
 
-/** As {@link #sendRequest}, but blocks only until the intended send time. The future completes on an I/O thread. */
-CompletableFuture<Optional<ClientResponse>> startRequest(String method, String path, int documentCount, boolean gzip) { ByteBuf content = gzip ? compressBody() : Unpooled.wrappedBuffer(body.getBytes(), 0, body.getLength());
+    /** As {@link #sendRequest}, but blocks only until the intended send time. The future completes on an I/O thread. */
+    CompletableFuture<Optional<ClientResponse>> startRequest(
+            String method, String path, int documentCount, boolean gzip) {
+        ByteBuf content = gzip ? compressBody() : Unpooled.wrappedBuffer(body.getBytes(), 0, body.getLength());
         body.clear();
         while ((sendNanos = System.nanoTime()) < intendedSendNanos) {
             LockSupport.parkNanos(intendedSendNanos - sendNanos);
         }
         RunLedger ledger = context.ledger();
         return sendWithRetries(method, path, content, gzip, 1).handle((response, failure) -> {
-responseNanos = System.nanoTime();
-if (failure == null && (response.isSuccessful() || response.status() == 404)) { return Optional.of(response); }
-ledger.recordFailure(ledger.failedDocumentCount, documentCount, failure == null ? response.describeError() : String.valueOf(failure.getCause()));
-return Optional.empty();
-});
-}
+            responseNanos = System.nanoTime();
+            if (failure == null && (response.isSuccessful() || response.status() == 404)) {
+                return Optional.of(response);
+            }
+            ledger.recordFailure(
+                    ledger.failedDocumentCount,
+                    documentCount,
+                    failure == null ? response.describeError() : String.valueOf(failure.getCause()));
+            return Optional.empty();
+        });
+    }
 
-private CompletableFuture<ClientResponse> sendWithRetries(String method, String path, ByteBuf content, boolean gzip, int attemptNumber) {
-Duration timeout = Duration.ofSeconds(context.options().requestTimeoutSeconds);
-boolean lastAttempt = System.nanoTime() - sendNanos > timeout.toNanos();
-CompletableFuture<ClientResponse> attempt = context.cluster().getNextClient().startRequest(method, path, content, gzip, timeout);
-return attempt.handle((response, failure) -> {
-  boolean rejected = failure == null && response.status() == 429;
-  if (lastAttempt || !(rejected || failure instanceof ConnectException)) { return attempt; }
-  context.ledger().rejectedRequestCount.add(rejected ? 1 : 0);
-  long delayMillis = rejected ? Math.min(500, 20L * attemptNumber) : Math.min(100, attemptNumber - 1L);
-  return CompletableFuture.completedFuture(attemptNumber + 1).thenComposeAsync(nextNumber -> sendWithRetries(method, path, content, gzip, nextNumber), CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
-}).thenCompose(Function.identity());
-}
+    private CompletableFuture<ClientResponse> sendWithRetries(
+            String method, String path, ByteBuf content, boolean gzip, int attemptNumber) {
+        Duration timeout = Duration.ofSeconds(context.options().requestTimeoutSeconds);
+        boolean lastAttempt = System.nanoTime() - sendNanos > timeout.toNanos();
+        CompletableFuture<ClientResponse> attempt =
+                context.cluster().getNextClient().startRequest(method, path, content, gzip, timeout);
+        return attempt.handle((response, failure) -> {
+                    boolean rejected = failure == null && response.status() == 429;
+                    if (lastAttempt || !(rejected || failure instanceof ConnectException)) {
+                        return attempt;
+                    }
+                    context.ledger().rejectedRequestCount.add(rejected ? 1 : 0);
+                    long delayMillis =
+                            rejected ? Math.min(500, 20L * attemptNumber) : Math.min(100, attemptNumber - 1L);
+                    return CompletableFuture.completedFuture(attemptNumber + 1)
+                            .thenComposeAsync(
+                                    nextNumber -> sendWithRetries(method, path, content, gzip, nextNumber),
+                                    CompletableFuture.delayedExecutor(
+                                            delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+                })
+                .thenCompose(Function.identity());
+    }
 
-private ByteBuf compressBody() {
-ByteArrayOutputStream output = new ByteArrayOutputStream(body.getLength() / 3);
+    private ByteBuf compressBody() {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(body.getLength() / 3);
         try (OutputStream compressor = new GZIPOutputStream(output, 1 << 16) {
             {
                 def.setLevel(Deflater.BEST_SPEED);
             }
         }) {
-            compressor.write(body.getBytes(), 0, body.getLength()); } catch (IOException e) { throw new UncheckedIOException(e); } return Unpooled.wrappedBuffer(output.toByteArray());
+            compressor.write(body.getBytes(), 0, body.getLength());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Unpooled.wrappedBuffer(output.toByteArray());
     }
 }

@@ -3,6 +3,7 @@ package io.seqstore.node.read;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardLoop;
@@ -55,7 +56,13 @@ public final class ReadRouter {
 
         CompletableFuture<T> startAttempt(int attemptNumber) {
             ClusterMetadata metadata = peers.getMetadata();
-            List<String> nodeNames = preference.listCandidates(metadata, metadata.getShard(shardId));
+            ShardMetadata shard = metadata.getShard(shardId);
+            // The usual first attempt needs no sorted list.
+            boolean isLocalFirst = attemptNumber == 0
+                    && preference.equals(localFirst)
+                    && metadata.isCopyStarted(shard, peers.getLocalNodeName());
+            List<String> nodeNames =
+                    isLocalFirst ? localFirst.nodePatterns() : preference.listCandidates(metadata, shard);
             CompletableFuture<T> attempt = nodeNames.isEmpty()
                     ? CompletableFuture.failedFuture(new StoreException(
                             503,

@@ -1,24 +1,22 @@
 package io.seqstore.replication.copy;
 
-
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
-import io.seqstore.common.metadata.InSyncCopy;
-import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.message.ToPrimary;
-import io.seqstore.replication.message.WitnessPayload;
-import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads of one copy. Each passes a barrier that began after it, selects what to return, and waits until the global
@@ -30,25 +28,29 @@ import java.util.function.Function;
  * ids increase, and an answer to one barrier also counts for all earlier ones.
  */
 public final class ReadQueue {
-private static final int MAX_BARRIERS_IN_FLIGHT = 4;
+    private static final int MAX_BARRIERS_IN_FLIGHT = 4;
 
-private final CopyContext copy;
-private final HostContext host;
-private final CopyLog log;
-private final Witnesses witnesses = new Witnesses();
-private final List<Read<?>> awaitingNextBarrier = new ArrayList<>();
-private final ArrayDeque<Barrier> barriers = new ArrayDeque<>(0);
-private final PriorityQueue<Selection<?>> awaitingCheckpoint =
+    private final CopyContext copy;
+    private final HostContext host;
+    private final CopyLog log;
+    private final Witnesses witnesses = new Witnesses();
+    private final List<Read<?>> awaitingNextBarrier = new ArrayList<>();
+    private final ArrayDeque<Barrier> barriers = new ArrayDeque<>(0);
+    private final PriorityQueue<Selection<?>> awaitingCheckpoint =
             new PriorityQueue<>(1, Comparator.comparingLong(Selection::seqNo));
     private final ResendTimer resendTimer = new ResendTimer();
     private long lastPassedBarrierId;
 
-private static final class Barrier {
-final long id; final List<Read<?>> reads;
-ToReplica.@Nullable BarrierPassed answer;
+    private static final class Barrier {
+        final long id;
+        final List<Read<?>> reads;
+        ToReplica.@Nullable BarrierPassed answer;
 
-Barrier(long id, List<Read<?>> reads) { this.id = id; this.reads = reads; }
-}
+        Barrier(long id, List<Read<?>> reads) {
+            this.id = id;
+            this.reads = reads;
+        }
+    }
 
     private interface Selector<T> {
         Selection<T> selectResult(Read<T> read, long highestAcknowledgedSeqNo);
@@ -67,7 +69,11 @@ Barrier(long id, List<Read<?>> reads) { this.id = id; this.reads = reads; }
         }
     }
 
-    ReadQueue(CopyContext copy) { this.copy = copy; host = copy.getHost(); log = copy.getLog();}
+    ReadQueue(CopyContext copy) {
+        this.copy = copy;
+        host = copy.getHost();
+        log = copy.getLog();
+    }
 
     public void addGet(String id, Callback<Optional<StoredOperation>> callback) {
         addLookup(id, version -> log.getOperation(version.seqNo()), callback);
@@ -90,39 +96,49 @@ Barrier(long id, List<Read<?>> reads) { this.id = id; this.reads = reads; }
     }
 
     /** Starts a barrier for the waiting reads unless too many are in flight, and returns whether it did. */
-public boolean startBarrier(Role role) {
-if (awaitingNextBarrier.isEmpty() || barriers.size() == MAX_BARRIERS_IN_FLIGHT) { return false; }
-if (barriers.isEmpty()) { resendTimer.restart(host.getNowMillis()); }
-long barrierId = host.allocateBarrierId();
-barriers.add(new Barrier(barrierId, new ArrayList<>(awaitingNextBarrier)));
-awaitingNextBarrier.clear();
-for (InSyncCopy member : copy.getShard().inSyncCopies()) {
-  String nodeName = member.nodeName();
-  if ( !nodeName.equals(copy.getNodeName()) && !nodeName.equals(copy.getShard().primaryNode())) {
-    copy.sendMessage(nodeName, copy.getIncarnation(), 0, new WitnessPayload.Request(barrierId));
-  }
-}
-role.requestBarrier(new ToPrimary.BarrierRequest(barrierId, witnesses.retainResponsiveSessions(lastPassedBarrierId)));
-return true;
-}
+    public boolean startBarrier(Role role) {
+        if (awaitingNextBarrier.isEmpty() || barriers.size() == MAX_BARRIERS_IN_FLIGHT) {
+            return false;
+        }
+        if (barriers.isEmpty()) {
+            resendTimer.restart(host.getNowMillis());
+        }
+        long barrierId = host.allocateBarrierId();
+        barriers.add(new Barrier(barrierId, new ArrayList<>(awaitingNextBarrier)));
+        awaitingNextBarrier.clear();
+        for (InSyncCopy member : copy.getShard().inSyncCopies()) {
+            String nodeName = member.nodeName();
+            if (!nodeName.equals(copy.getNodeName())
+                    && !nodeName.equals(copy.getShard().primaryNode())) {
+                copy.sendMessage(nodeName, copy.getIncarnation(), 0, new WitnessPayload.Request(barrierId));
+            }
+        }
+        role.requestBarrier(
+                new ToPrimary.BarrierRequest(barrierId, witnesses.retainResponsiveSessions(lastPassedBarrierId)));
+        return true;
+    }
 
-public void onBarrierPassed(ToReplica.BarrierPassed answer) {
-for (Barrier barrier : barriers) { if (barrier.id <= answer.barrierId()) { barrier.answer = answer; } }
-selectResults();
-}
+    public void onBarrierPassed(ToReplica.BarrierPassed answer) {
+        for (Barrier barrier : barriers) {
+            if (barrier.id <= answer.barrierId()) {
+                barrier.answer = answer;
+            }
+        }
+        selectResults();
+    }
 
-public void onWitnessConfirmation(long sessionId, long barrierId) {
-witnesses.recordConfirmation(sessionId, barrierId);
-selectResults();
-}
+    public void onWitnessConfirmation(long sessionId, long barrierId) {
+        witnesses.recordConfirmation(sessionId, barrierId);
+        selectResults();
+    }
 
-public void onBarrierDenied(long deniedBarrierId) {
-while (!barriers.isEmpty() && barriers.getFirst().id <= deniedBarrierId) {
-  barriers.remove().reads.forEach(read -> failIfDue(read, Long.MAX_VALUE, "the copy is not in sync"));
-}
-}
+    public void onBarrierDenied(long deniedBarrierId) {
+        while (!barriers.isEmpty() && barriers.getFirst().id <= deniedBarrierId) {
+            barriers.remove().reads.forEach(read -> failIfDue(read, Long.MAX_VALUE, "the copy is not in sync"));
+        }
+    }
 
-public void completeCoveredReads() {
+    public void completeCoveredReads() {
         while (!awaitingCheckpoint.isEmpty() && awaitingCheckpoint.element().seqNo() <= log.getGlobalCheckpoint()) {
             awaitingCheckpoint.remove().completeRead();
         }
@@ -130,7 +146,9 @@ public void completeCoveredReads() {
 
     /** Starts every read again after a term change, which may roll back the versions that they selected. */
     public void restartReads() {
-        barriers.forEach(barrier -> awaitingNextBarrier.addAll(barrier.reads)); barriers.clear(); witnesses.clear();
+        barriers.forEach(barrier -> awaitingNextBarrier.addAll(barrier.reads));
+        barriers.clear();
+        witnesses.clear();
         awaitingCheckpoint.forEach(selection -> awaitingNextBarrier.add(selection.read()));
         awaitingCheckpoint.clear();
     }
@@ -151,21 +169,23 @@ public void completeCoveredReads() {
     }
 
     private void selectResults() {
-Barrier barrier;
-while ((barrier = barriers.peek()) != null) {
-  ToReplica.BarrierPassed answer = barrier.answer;
-  if (answer == null || !witnesses.haveConfirmed(answer.witnessSessionIds(), barrier.id)) { return; }
-  while (!barrier.reads.isEmpty()) {
-    // The read stays in exactly one queue if the selection throws.
-    awaitingCheckpoint.add(barrier.reads.getLast().selectResult(answer.highestAcknowledgedSeqNo()));
-    barrier.reads.removeLast();
-  }
-  lastPassedBarrierId = barriers.remove().id;
-  resendTimer.restart(host.getNowMillis());
-}
-}
+        Barrier barrier;
+        while ((barrier = barriers.peek()) != null) {
+            ToReplica.BarrierPassed answer = barrier.answer;
+            if (answer == null || !witnesses.haveConfirmed(answer.witnessSessionIds(), barrier.id)) {
+                return;
+            }
+            while (!barrier.reads.isEmpty()) {
+                // The read stays in exactly one queue if the selection throws.
+                awaitingCheckpoint.add(barrier.reads.getLast().selectResult(answer.highestAcknowledgedSeqNo()));
+                barrier.reads.removeLast();
+            }
+            lastPassedBarrierId = barriers.remove().id;
+            resendTimer.restart(host.getNowMillis());
+        }
+    }
 
-private <T> void addRead(Callback<T> callback, Selector<T> selector) {
+    private <T> void addRead(Callback<T> callback, Selector<T> selector) {
         awaitingNextBarrier.add(new Read<>(selector, callback, host.getNowMillis() + Timeouts.READ_MILLIS));
     }
 
@@ -173,7 +193,7 @@ private <T> void addRead(Callback<T> callback, Selector<T> selector) {
         if (!isEmpty()) {
             awaitingNextBarrier.removeIf(read -> failIfDue(read, millis, reason));
             barriers.forEach(barrier -> barrier.reads.removeIf(read -> failIfDue(read, millis, reason)));
-barriers.removeIf(barrier -> barrier.reads.isEmpty());
+            barriers.removeIf(barrier -> barrier.reads.isEmpty());
             awaitingCheckpoint.removeIf(selection -> failIfDue(selection.read(), millis, reason));
         }
     }

@@ -1,7 +1,7 @@
 package io.seqstore.replication.copy;
 
-import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToPrimary;
 
 /** The behavior of a copy during one term. Handlers record events, and {@link #flush} acts on all of them together. */
 public interface Role {

@@ -48,7 +48,8 @@ public final class PrimaryRole implements Role {
         ACTIVE
     }
 
-    private record PendingBarrier(String nodeName, long incarnation, long sessionId, ToPrimary.BarrierRequest request, long round) {}
+    private record PendingBarrier(
+            String nodeName, long incarnation, long sessionId, ToPrimary.BarrierRequest request, long round) {}
 
     /** Adopts the metadata's term and history, keeps every operation, and voids what an earlier primary may have assigned. */
     public PrimaryRole(CopyContext copy, String promotionReason) {
@@ -190,7 +191,9 @@ public final class PrimaryRole implements Role {
 
     private void addBarrier(String nodeName, long incarnation, long sessionId, ToPrimary.BarrierRequest request) {
         PendingBarrier pending = barriersByNode.get(nodeName);
-        boolean repeated = pending != null && pending.incarnation() == incarnation && pending.request().barrierId() == request.barrierId();
+        boolean repeated = pending != null
+                && pending.incarnation() == incarnation
+                && pending.request().barrierId() == request.barrierId();
         long round = pending != null && repeated ? pending.round() : confirmation.getNextRound();
         barriersByNode.put(nodeName, new PendingBarrier(nodeName, incarnation, sessionId, request, round));
     }
@@ -199,8 +202,11 @@ public final class PrimaryRole implements Role {
     private boolean tryAnswerBarrier(PendingBarrier barrier) {
         Peer reader = findPeerInSession(barrier.nodeName(), barrier.incarnation(), barrier.sessionId());
         ToPrimary.BarrierRequest request = barrier.request();
-if (!confirmation.pollRound(barrier.round(), reader, request.witnessSessionIds())) { return false; }
-ToReplica.BarrierPassed passed = new ToReplica.BarrierPassed(request.barrierId(), writes.getHighestAcknowledgedSeqNo(), request.witnessSessionIds());
+        if (!confirmation.pollRound(barrier.round(), reader, request.witnessSessionIds())) {
+            return false;
+        }
+        ToReplica.BarrierPassed passed = new ToReplica.BarrierPassed(
+                request.barrierId(), writes.getHighestAcknowledgedSeqNo(), request.witnessSessionIds());
         if (barrier.nodeName().equals(copy.getNodeName())) {
             copy.getReads().onBarrierPassed(passed);
             return true;

@@ -1,6 +1,5 @@
 package io.seqstore.replication.replica;
 
-import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
@@ -11,6 +10,7 @@ import io.seqstore.replication.log.HistoryConflictException;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.replication.range.RangeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +60,7 @@ public final class ReplicaRole implements Role {
     @Override
     public void onMessage(String senderNode, ShardMessage message) {
         switch (message.payload()) {
-            case ToReplica.BarrierPassed passed ->
-                copy.getReads().onBarrierPassed(passed);
+            case ToReplica.BarrierPassed passed -> copy.getReads().onBarrierPassed(passed);
             case ToReplica.BarrierDenied denied -> copy.getReads().onBarrierDenied(denied.barrierId());
             case ToReplica payload -> {
                 if (payload instanceof ToReplica.Reconcile request
@@ -74,8 +73,15 @@ public final class ReplicaRole implements Role {
                 }
             }
             case WitnessPayload.Request request -> {
-if (session != null) { copy.sendMessage(senderNode, message.replicaIncarnation(), session.id, new WitnessPayload.Confirmation(request.barrierId())); } }
-case ToPrimary _, WitnessPayload.Confirmation _ -> {}
+                if (session != null) {
+                    copy.sendMessage(
+                            senderNode,
+                            message.replicaIncarnation(),
+                            session.id,
+                            new WitnessPayload.Confirmation(request.barrierId()));
+                }
+            }
+            case ToPrimary _, WitnessPayload.Confirmation _ -> {}
         }
     }
 
@@ -84,8 +90,7 @@ case ToPrimary _, WitnessPayload.Confirmation _ -> {}
         String primaryNode =
                 session != null ? session.primaryNode : copy.getShard().primaryNode();
         if (primaryNode != null && !primaryNode.equals(copy.getNodeName())) {
-            copy.sendMessage(
-                    primaryNode, copy.getIncarnation(), getSessionId(), request);
+            copy.sendMessage(primaryNode, copy.getIncarnation(), getSessionId(), request);
         }
     }
 

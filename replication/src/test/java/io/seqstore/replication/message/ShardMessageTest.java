@@ -78,7 +78,9 @@ class ShardMessageTest {
                 new ToPrimary.Acknowledgment(ranges, checkpoint, count, count / 2),
                 new ToPrimary.GapReport(first, ranges, floor),
                 new ToPrimary.TermConfirmed(first),
-                new ToPrimary.BarrierRequest(first, List.of(second, first)), new WitnessPayload.Request(first), new WitnessPayload.Confirmation(first),
+                new ToPrimary.BarrierRequest(first, List.of(second, first)),
+                new WitnessPayload.Request(first),
+                new WitnessPayload.Confirmation(first),
                 new ToPrimary.ChunkRequest(first),
                 new ToPrimary.CopyFailed("reason"));
     }

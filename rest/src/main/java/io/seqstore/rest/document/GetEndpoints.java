@@ -38,7 +38,8 @@ public final class GetEndpoints {
     /** A source is held as read, in the response, and in the socket's buffer. */
     private static final long COPIES_PER_SOURCE = 3;
 
-    private static final int MAX_CONCURRENT_GETS = 32;
+    /** Each window of an {@code _mget} waits for a read barrier. */
+    private static final int MAX_CONCURRENT_GETS = 256;
 
     private static final int MAX_DOCUMENTS_PER_REQUEST = 100_000;
 

@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 
 class ReadScenarioTest extends Scenario {
     /** After one read, every copy knows its witnesses. */
-    @BeforeEach @Override void startCluster() { super.startCluster();
+    @BeforeEach
+    @Override
+    void startCluster() {
+        super.startCluster();
         indexDocument("a");
         assertSeqNoOnAllCopies("a", 0);
         scheduler.runFor(500);
@@ -23,7 +26,8 @@ class ReadScenarioTest extends Scenario {
     void witnessesReplaceTheRoundOfThePrimary() {
         network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.ConfirmTerm);
         for (SimulatedNode node : cluster.getNodes()) {
-            assertThat(measureMillis(() -> assertThat(readSeqNo(node, "a")).isZero())).isLessThan(20);
+            assertThat(measureMillis(() -> assertThat(readSeqNo(node, "a")).isZero()))
+                    .isLessThan(20);
         }
     }
 
@@ -34,8 +38,11 @@ class ReadScenarioTest extends Scenario {
 
         // Only the first read waits for the silent witness.
         assertThat(measureMillis(() -> {
-            for (int index = 0; index < 20; index++) { assertThat(readSeqNo(replicaA, "a")).isZero(); }
-        })).isLessThan(300);
+                    for (int index = 0; index < 20; index++) {
+                        assertThat(readSeqNo(replicaA, "a")).isZero();
+                    }
+                }))
+                .isLessThan(300);
         assertThat(getShard().inSyncCopies()).hasSize(3);
     }
 

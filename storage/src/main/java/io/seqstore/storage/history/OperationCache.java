@@ -9,6 +9,7 @@ import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.port.StoredOperation;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,34 +17,36 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps often-read operations of a node's copies, so that a get of a hot document decompresses no block. Thread-safe. */
 public final class OperationCache {
-    private static final int ENTRY_OVERHEAD_BYTES = 1280;
+    private static final int ENTRY_OVERHEAD_BYTES = 176;
 
     /** Within one history a sequence number identifies one operation, which only a compaction removes. */
     private record Key(StableHistory history, long historyId, long compactedSeqNo, long seqNo) {}
 
-    private final Cache<Key, StoredOperation> operations;
+    /** Encoded batches of one operation. A decoded one would take 1 KiB more. */
+    private final Cache<Key, byte[]> operations;
+
     private final Queue<SourceReader> idleReaders = new ConcurrentLinkedQueue<>();
 
     public OperationCache(long heapBytes) {
         operations = Caffeine.newBuilder()
                 .maximumWeight(heapBytes)
                 .executor(Runnable::run)
-                .<Key, StoredOperation>weigher((key, operation) ->
-                        ENTRY_OVERHEAD_BYTES + operation.batch().getEncodedLength())
+                .<Key, byte[]>weigher((key, encoded) -> ENTRY_OVERHEAD_BYTES + encoded.length)
                 .build();
     }
 
     /** Returns null unless the operation is cached. */
     public @Nullable StoredOperation findCachedOperation(StableHistory history, long historyId, long seqNo) {
-        return operations.getIfPresent(
+        byte[] encoded = operations.getIfPresent(
                 new Key(history, historyId, history.getFiles().compactedSeqNo(), seqNo));
+        return encoded == null ? null : new StoredOperation(Batch.wrap(encoded), 0);
     }
 
     /** Returns an operation whose source needs no further file access, or null if the slot holds none. */
     public @Nullable StoredOperation findOperation(StableHistory history, long historyId, long seqNo)
             throws IOException {
         Key key = new Key(history, historyId, history.getFiles().compactedSeqNo(), seqNo);
-        StoredOperation cached = operations.getIfPresent(key);
+        StoredOperation cached = findCachedOperation(history, historyId, seqNo);
         if (cached != null) {
             return cached;
         }
@@ -65,8 +68,11 @@ public final class OperationCache {
         BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
         builder.copyOperation(batch, index, reader);
         idleReaders.add(reader);
-        StoredOperation operation = new StoredOperation(builder.build(), 0);
-        operations.put(key, operation);
-        return operation;
+        Batch single = builder.build();
+        operations.put(
+                key,
+                Arrays.copyOfRange(
+                        single.getBuffer(), single.getOffset(), single.getOffset() + single.getEncodedLength()));
+        return new StoredOperation(single, 0);
     }
 }

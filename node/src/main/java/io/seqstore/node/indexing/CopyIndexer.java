@@ -48,9 +48,6 @@ final class CopyIndexer implements DerivedData {
     /** Small enough to become one segment. Each idle thread takes one more batch. */
     private static final double MAX_BATCHES_PER_TASK = 1.4;
 
-    /** While fewer nodes carry a shard's load, write latency matters more than the wait of searches. */
-    private static final double DEGRADED_BACKLOG_WEIGHT = 0.6;
-
     /** A replica indexes fewer operations sooner than it can fetch them. */
     private static final int MIN_SHARED_OPERATIONS = 1000;
 
@@ -164,17 +161,19 @@ final class CopyIndexer implements DerivedData {
             // One batch is being indexed while the next one fills.
             gauge.exemptOperations(2L * opened.index().getBatchOperationCount());
         }
-        return gauge.estimateOverdueNanos(Math.max(0, stableSeqNo - indexedSeqNo))
-                * (sharing.isFullyReplicated() ? 1 : DEGRADED_BACKLOG_WEIGHT);
+        return gauge.estimateOverdueNanos(Math.max(0, stableSeqNo - indexedSeqNo));
     }
 
     /** Builds segments for the primary, and blocks meanwhile. Throws a status 503 error if this copy lacks the operations. */
     ExportedSegments<IndexedRange> buildRange(long historyId, RangeRequest range) {
         OpenIndex current = opened;
         try (HistoryLease _ = history.acquireLease(range.firstSeqNo() - 1)) {
-            if (current == null || !sharing.isInSyncWith(historyId) || !source.waitForOperations(range)) {
+            if (current == null
+                    || !sharing.isInSyncWith(historyId)
+                    || sharing.isRecovering(current.index().getIndexedSeqNo())
+                    || !source.waitForOperations(range)) {
                 throw StoreException.ofUnavailableShard(
-                        "this copy lacks the operations up to seqNo=" + range.lastSeqNo());
+                        "this copy is recovering or lacks the operations up to seqNo=" + range.lastSeqNo());
             }
             return CompletableFuture.supplyAsync(() -> current.buildRange(range), pool.getExecutor(Priority.REFRESH))
                     .join();
@@ -397,6 +396,7 @@ final class CopyIndexer implements DerivedData {
     private void indexBacklog(OpenIndex current, Priority priority, long limitSeqNo) throws IOException {
 
         ShardIndex index = current.index();
+        sharing.updateRole(history.getStableCheckpoint());
         List<RemoteBuilder> remotes = sharing.getRemoteBuilders(current);
         // A primary also replicates and merges, so it leaves most of the building to idle replicas.
         int threadCount = priority == Priority.RECOVERY || !remotes.isEmpty() ? 1 : 1 + pool.getIdleThreadCount();

@@ -16,6 +16,7 @@ import io.seqstore.transport.Lane;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class CopySharing {
     private final RangeDelegation delegation;
     private final boolean enabled;
 
+    private @Nullable ShardMetadata appliedShard;
     private List<String> replicaNodes = List.of();
     private volatile long historyId;
     private long requestedSeqNo = -1;
@@ -60,15 +62,22 @@ final class CopySharing {
 
     synchronized void updateRole(long stableSeqNo) {
         ShardMetadata shard = peers.getMetadata().findShard(shardId);
+        if (!inSync) {
+            caughtUpSeqNo = stableSeqNo;
+        }
+        if (!Objects.equals(shard, appliedShard)) {
+            appliedShard = shard;
+            applyShardMetadata(shard);
+        }
+    }
+
+    private void applyShardMetadata(@Nullable ShardMetadata shard) {
         String localNodeName = peers.getLocalNodeName();
         List<String> inSyncNodes = shard == null
                 ? List.of()
                 : shard.inSyncCopies().stream().map(InSyncCopy::nodeName).toList();
         InSyncCopy primary = shard == null ? null : shard.findPrimary();
         boolean localPrimary = primary != null && primary.nodeName().equals(localNodeName);
-        if (!inSync) {
-            caughtUpSeqNo = stableSeqNo;
-        }
         inSync = inSyncNodes.contains(localNodeName);
         IndexMetadata index = peers.getMetadata().findIndex(shardId.indexId());
         fullyReplicated =
@@ -108,10 +117,10 @@ final class CopySharing {
         }
     }
 
-    /** Returns the replicas that may build parts of the backlog, if this copy is a primary. */
+    /** Returns the replicas that may build parts of the backlog, if this copy is a primary and no copy is missing. */
     List<RemoteBuilder> getRemoteBuilders(OpenIndex opened) {
         long indexedSeqNo = opened.index().getIndexedSeqNo();
-        return isRecovering(indexedSeqNo)
+        return !isFullyReplicated() || isRecovering(indexedSeqNo)
                 ? List.of()
                 : delegation.getBuilders(shardId, historyId, getReceivers(opened, indexedSeqNo + 1));
     }

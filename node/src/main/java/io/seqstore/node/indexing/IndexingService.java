@@ -30,12 +30,6 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /** After this many ticks without an operation, offer or request, only one in so many visits the copies. */
     private static final int IDLE_TICK_COUNT = 10;
 
-    /** Per tick. A brief overestimate, such as the void range of a promotion, then does not delay writes. */
-    private static final double MAX_RATIO_INCREASE = 0.2;
-
-    /** Per tick. The estimate drops whenever a task ends, and writers that were released at once would overshoot. */
-    private static final double MAX_RATIO_DECREASE = 0.025;
-
     private final IndexingSettings settings;
     private final Peers peers;
     private final SegmentExchange exchange;
@@ -45,7 +39,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("indexing-timer").factory());
     private final AtomicLong ticksSinceActivity = new AtomicLong();
-    private volatile double backlogRatio;
+    private final BacklogController backlogController = new BacklogController();
 
     public IndexingService(Settings nodeSettings, Peers peers) {
         this.peers = peers;
@@ -82,7 +76,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     @Override
     public double getBacklogRatio() {
-        return backlogRatio;
+        return backlogController.getPressure();
     }
 
     @Override
@@ -154,16 +148,17 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     private void handleTick() {
         long tickCount = ticksSinceActivity.incrementAndGet();
-        if (backlogRatio == 0 && tickCount > IDLE_TICK_COUNT && tickCount % IDLE_TICK_COUNT != 0) {
+        if (getBacklogRatio() == 0 && tickCount > IDLE_TICK_COUNT && tickCount % IDLE_TICK_COUNT != 0) {
             return;
         }
         DoubleSummaryStatistics overdueNanos =
                 indexers.values().stream().mapToDouble(CopyIndexer::handleTick).summaryStatistics();
         double drainNanos = Math.max(overdueNanos.getMax(), overdueNanos.getSum() / settings.threadCount());
         double ratio = drainNanos / (double) Math.max(1, settings.backlogLimit().toNanos());
-        double previousRatio = backlogRatio;
-        backlogRatio =
-                Math.min(1, Math.clamp(ratio, previousRatio - MAX_RATIO_DECREASE, previousRatio + MAX_RATIO_INCREASE));
+        backlogController.recordEstimate(
+                ratio,
+                indexers.values().stream()
+                        .allMatch(indexer -> indexer.getSharing().isFullyReplicated()));
         exchange.expireOffers();
         delegation.sampleUtilization();
         pool.setCatchingUp(!indexers.values().stream().allMatch(CopyIndexer::isInSync));

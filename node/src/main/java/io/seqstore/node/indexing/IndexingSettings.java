@@ -20,8 +20,8 @@ public record IndexingSettings(
     /** The longest time that an operation stays unindexed, or uncommitted, if no search needs it. */
     public static final Setting<Duration> MAX_DELAY = Setting.ofDuration("indexing.max_delay", "60s");
 
-    /** The estimated time for the overdue operations at which writes wait. They are delayed from half of it. */
-    public static final Setting<Duration> BACKLOG_LIMIT = Setting.ofDuration("indexing.backlog_limit", "1500ms");
+    /** The estimated time for the overdue operations at which writes wait. See {@link BacklogController}. */
+    public static final Setting<Duration> BACKLOG_LIMIT = Setting.ofDuration("indexing.backlog_limit", "2500ms");
 
     /**
      * Whether replicas import the primary's segments instead of indexing. It saves CPU and more than doubles the replication traffic,

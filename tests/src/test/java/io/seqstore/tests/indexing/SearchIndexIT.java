@@ -21,10 +21,14 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** Every copy's search index gives the same answers, whether it was imported, built, or rebuilt after damage. */
 class SearchIndexIT {
+    private static final String LARGE_BATCHES = "large-batches";
+
     private final Random random = new Random(1);
     private final Map<Integer, Integer> valuesById = new HashMap<>();
     private final List<String> replicas = new ArrayList<>();
@@ -32,11 +36,12 @@ class SearchIndexIT {
     private String primary;
 
     @BeforeEach
-    void startCluster() throws Exception {
+    void startCluster(TestInfo test) throws Exception {
+        boolean largeBatches = test.getTags().contains(LARGE_BATCHES);
         cluster = TestCluster.builder(3)
                 .withSetting("cluster.rebalance.delay", "-1")
-                .withSetting("indexing.memory_limit", "1mb")
-                .withSetting("indexing.max_delay", "1s")
+                .withSetting("indexing.memory_limit", largeBatches ? "1gb" : "1mb")
+                .withSetting("indexing.max_delay", largeBatches ? "1h" : "1s")
                 .withSetting("storage.scrub.interval", "500ms")
                 .start();
         cluster.getClient()
@@ -55,12 +60,9 @@ class SearchIndexIT {
 
     @Test
     void importedSegmentsSurviveTheLossOfThePrimary() throws Exception {
-        // A segment's name is random, so a common name proves an import.
         Polling.waitUntil("both replicas hold a segment of the primary", () -> {
             writeDocuments(1);
-            return replicas.stream()
-                    .allMatch(replica ->
-                            listSegmentNames(replica).stream().anyMatch(listSegmentNames(primary)::contains));
+            return replicasShareASegment();
         });
         writeDocuments(30);
 
@@ -138,6 +140,19 @@ class SearchIndexIT {
     }
 
     @Test
+    @Tag(LARGE_BATCHES)
+    void refreshSharesAnUnfinishedBatch() {
+        // A replica stops waiting for a slow primary, so a busy machine can need several rounds. All fit in one batch.
+        for (int round = 0; round < 8 && !replicasShareASegment(); round++) {
+            writeDocuments(2);
+            cluster.getClient().post("/logs/_refresh").requireSuccess();
+        }
+
+        assertThat(replicasShareASegment()).isTrue();
+        replicas.forEach(this::assertSearchResult);
+    }
+
+    @Test
     void scrollResolvesIdsAsOfItsView() {
         JsonClient client = cluster.getClient();
         Stream.of("a", "b", "c")
@@ -184,6 +199,12 @@ class SearchIndexIT {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** A segment's name is random, so a common name proves an import. */
+    private boolean replicasShareASegment() {
+        return replicas.stream()
+                .allMatch(replica -> listSegmentNames(replica).stream().anyMatch(listSegmentNames(primary)::contains));
     }
 
     private List<String> listSegmentNames(String nodeName) {

@@ -1,0 +1,31 @@
+package io.seqstore.node.indexing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BacklogControllerTest {
+    private final BacklogController controller = new BacklogController();
+
+    @Test
+    void pacesASustainedBacklogAndReleasesGradually() {
+        assertThat(recordEstimates(100, 0.45, true)).isStrictlyBetween(0.9, 1.0);
+        assertThat(recordEstimates(1, 0, true)).isGreaterThan(0.9);
+        assertThat(recordEstimates(20, 0, true)).isZero();
+    }
+
+    @Test
+    void enforcesOnlyTheLimitWhileNodesAreMissing() {
+        assertThat(recordEstimates(100, 0.45, false)).isEqualTo(0.45);
+        assertThat(recordEstimates(1, 50, false)).isLessThan(1);
+        assertThat(recordEstimates(2, 50, false)).isGreaterThan(1);
+        assertThat(recordEstimates(1, 0, false)).isZero();
+    }
+
+    private double recordEstimates(int tickCount, double ratio, boolean paced) {
+        for (int tick = 0; tick < tickCount; tick++) {
+            controller.recordEstimate(ratio, paced);
+        }
+        return controller.getPressure();
+    }
+}

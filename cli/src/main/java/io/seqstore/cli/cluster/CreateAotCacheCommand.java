@@ -89,6 +89,7 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
         options.durationSeconds = 4;
         options.searchesPerSecond = 4;
         options.keepIndices = true;
+        options.sharedCluster = true;
         List<RestClient> clients = new ArrayList<>();
         for (LocalNode node : nodes) {
             clients.add(node.openClient());

@@ -96,7 +96,8 @@ public final class Server implements AutoCloseable {
                 limits,
                 new MemoryBudget(limits.maxInFlightBytes()),
                 workers,
-                new HttpStatistics());
+                new HttpStatistics(),
+                node.getTransport().getBusyPolling());
         registerEndpoints(services, catalog, rollover);
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
@@ -122,7 +123,7 @@ public final class Server implements AutoCloseable {
                         workers,
                         services.limits().maxDocumentBytes())
                 .register(router);
-        new GetEndpoints(metadataAccess, node.getGetService()).register(router);
+        new GetEndpoints(metadataAccess, node.getGetService(), services.busyPolling()).register(router);
         new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
         SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
         new SecurityEndpoints(metadataAccess).register(router);

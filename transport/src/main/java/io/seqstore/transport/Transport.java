@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
@@ -66,6 +67,7 @@ public final class Transport implements AutoCloseable {
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup sharedGroup;
     private final EventLoopGroup dataGroup;
+    private final BusyPolling busyPolling;
     private final Endpoint localEndpoint;
     private final AtomicReferenceArray<MessageHandler> handlers = new AtomicReferenceArray<>(256);
     private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
@@ -86,10 +88,13 @@ public final class Transport implements AutoCloseable {
         this.tls = tls;
         clusterName = settings.get(NodeSettings.CLUSTER_NAME);
         nodeName = settings.get(NodeSettings.NODE_NAME);
-        controlGroup = createGroup("control-io", 1);
-        sharedGroup = createGroup("io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16));
+        controlGroup = createGroup("control-io", 1, NioIoHandler.newFactory());
+        sharedGroup = createGroup(
+                "io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16), NioIoHandler.newFactory());
         // Few threads, because waking one costs more than the work per batch. See journal/040-shard-threads.md.
-        dataGroup = createGroup("data-io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16));
+        int dataLoopCount = Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16);
+        busyPolling = new BusyPolling(settings.get(NodeSettings.NODE_PROCESSORS), dataLoopCount);
+        dataGroup = createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
         localDeliveryLoop = sharedGroup.next();
         Endpoint bindEndpoint =
                 new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));
@@ -132,6 +137,11 @@ public final class Transport implements AutoCloseable {
     /** Returns the I/O threads of the DATA lane. */
     public EventLoopGroup getDataEventLoopGroup() {
         return dataGroup;
+    }
+
+    /** Returns what makes the threads of the DATA lane poll. */
+    public BusyPolling getBusyPolling() {
+        return busyPolling;
     }
 
     /** From now on, new connections between this node and one with another cluster uuid are refused. */
@@ -362,8 +372,8 @@ public final class Transport implements AutoCloseable {
         };
     }
 
-    private static EventLoopGroup createGroup(String threadName, int threadCount) {
+    private static EventLoopGroup createGroup(String threadName, int threadCount, IoHandlerFactory ioHandlerFactory) {
         return new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+                threadCount, new DefaultThreadFactory(threadName, true), ioHandlerFactory);
     }
 }

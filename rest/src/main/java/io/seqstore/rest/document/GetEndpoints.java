@@ -18,6 +18,7 @@ import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.search.fetch.SourceFilter;
 import io.seqstore.search.query.JsonFields;
+import io.seqstore.transport.BusyPolling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -45,6 +46,7 @@ public final class GetEndpoints {
 
     private final MetadataAccess metadataAccess;
     private final GetService getService;
+    private final BusyPolling busyPolling;
 
     /** @param filter null to omit the source */
     private record Lookup(
@@ -55,7 +57,8 @@ public final class GetEndpoints {
 
     private record Result(Lookup lookup, String indexName, Optional<Document> document) {}
 
-    public GetEndpoints(MetadataAccess metadataAccess, GetService getService) {
+    public GetEndpoints(MetadataAccess metadataAccess, GetService getService, BusyPolling busyPolling) {
+        this.busyPolling = busyPolling;
         this.metadataAccess = metadataAccess;
         this.getService = getService;
     }
@@ -73,6 +76,7 @@ public final class GetEndpoints {
     }
 
     private CompletableFuture<Result> readDocument(RestRequest request) {
+        busyPolling.recordRequest(System.nanoTime());
         Lookup lookup = new Lookup(
                 IndexNames.resolveDateMath(request.getRequiredParameter("index")),
                 request.getRequiredParameter("id"),

@@ -10,7 +10,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -43,7 +42,9 @@ public final class HttpServer implements AutoCloseable {
             throws IOException {
         // A busy thread needs no wake-up, so few threads serve small requests faster. See journal/072-http-threads.md.
         eventLoops = new MultiThreadIoEventLoopGroup(
-                Math.ceilDiv(processorCount, 4), new DefaultThreadFactory("http-io", true), NioIoHandler.newFactory());
+                Math.ceilDiv(processorCount, 4),
+                new DefaultThreadFactory("http-io", true),
+                services.busyPolling().createIoHandlerFactory());
         connections = new DefaultChannelGroup(eventLoops.next(), true);
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)

@@ -1,5 +1,6 @@
 package io.seqstore.rest.http;
 
+import io.seqstore.transport.BusyPolling;
 import java.util.concurrent.Executor;
 
 /**
@@ -13,4 +14,5 @@ public record HttpServices(
         HttpLimits limits,
         MemoryBudget budget,
         Executor workers,
-        HttpStatistics statistics) {}
+        HttpStatistics statistics,
+        BusyPolling busyPolling) {}

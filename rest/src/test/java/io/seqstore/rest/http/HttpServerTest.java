@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.transport.BusyPolling;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,8 +59,14 @@ class HttpServerTest {
         });
         HttpLimits limits = HttpLimits.from(new Settings(settings));
         budget = new MemoryBudget(limits.maxInFlightBytes());
-        HttpServices services =
-                new HttpServices(router, filter, limits, budget, Thread::startVirtualThread, new HttpStatistics());
+        HttpServices services = new HttpServices(
+                router,
+                filter,
+                limits,
+                budget,
+                Thread::startVirtualThread,
+                new HttpStatistics(),
+                new BusyPolling(1, 1));
         server = new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null, services);
     }
 

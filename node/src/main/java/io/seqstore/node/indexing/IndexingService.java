@@ -35,6 +35,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final SegmentExchange exchange;
     private final RangeDelegation delegation;
     private final IndexingPool pool;
+    private final CatchUpDetector catchUpDetector;
     private final Map<ShardId, CopyIndexer> indexers = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("indexing-timer").factory());
@@ -44,6 +45,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     public IndexingService(Settings nodeSettings, Peers peers) {
         this.peers = peers;
         settings = IndexingSettings.from(nodeSettings);
+        catchUpDetector = new CatchUpDetector(peers.getLocalNodeName());
         pool = new IndexingPool(settings.threadCount());
         exchange = new SegmentExchange(
                 peers,
@@ -161,7 +163,8 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
                         .allMatch(indexer -> indexer.getSharing().isFullyReplicated()));
         exchange.expireOffers();
         delegation.sampleUtilization();
-        pool.setCatchingUp(!indexers.values().stream().allMatch(CopyIndexer::isInSync));
+        pool.setCatchingUp(catchUpDetector.updateState(
+                peers.getMetadata(), indexers.values().stream().allMatch(CopyIndexer::isInSync)));
     }
 
     private <T> CompletableFuture<T> callIndexer(ShardId shardId, Function<CopyIndexer, CompletableFuture<T>> call) {

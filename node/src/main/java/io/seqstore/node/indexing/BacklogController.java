@@ -21,7 +21,7 @@ final class BacklogController {
     private double integral;
     private volatile double pressure;
 
-    /** @param paced false while nodes are missing, when write latency matters more than the wait of searches */
+    /** @param paced false without searches, and during a failure or recovery, when write latency matters more */
     void recordEstimate(double estimatedRatio, boolean paced) {
         ratio = Math.min(estimatedRatio, ratio + MAX_INCREASE);
         double error = (paced ? Math.min(1, ratio) : 0) - TARGET_RATIO;

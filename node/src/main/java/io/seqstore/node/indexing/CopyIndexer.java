@@ -143,6 +143,15 @@ final class CopyIndexer implements DerivedData {
                 opened == null ? 0 : opened.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
     }
 
+    boolean isSearched() {
+        return gauge.isSearched();
+    }
+
+    boolean isDegraded() {
+        OpenIndex current = opened;
+        return current != null && sharing.isDegraded(current.index().getIndexedSeqNo());
+    }
+
     boolean isInSync() {
         return sharing.isInSync();
     }

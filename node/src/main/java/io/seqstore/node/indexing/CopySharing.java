@@ -120,7 +120,7 @@ final class CopySharing {
     /** Returns the replicas that may build parts of the backlog, if this copy is a primary and no copy is missing. */
     List<RemoteBuilder> getRemoteBuilders(OpenIndex opened) {
         long indexedSeqNo = opened.index().getIndexedSeqNo();
-        return !isFullyReplicated() || isRecovering(indexedSeqNo)
+        return isDegraded(indexedSeqNo)
                 ? List.of()
                 : delegation.getBuilders(shardId, historyId, getReceivers(opened, indexedSeqNo + 1));
     }
@@ -175,8 +175,9 @@ final class CopySharing {
                 Math.max(opened.index().getIndexedSeqNo(), Math.max(opened.minimumVisibleSeqNo(), caughtUpSeqNo)));
     }
 
-    synchronized boolean isFullyReplicated() {
-        return fullyReplicated;
+    /** Returns whether the shard lacks a copy, or this copy is still indexing the operations that it missed. */
+    synchronized boolean isDegraded(long indexedSeqNo) {
+        return !fullyReplicated || isRecovering(indexedSeqNo);
     }
 
     synchronized boolean isInSync() {

@@ -157,10 +157,9 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
                 indexers.values().stream().mapToDouble(CopyIndexer::handleTick).summaryStatistics();
         double drainNanos = Math.max(overdueNanos.getMax(), overdueNanos.getSum() / settings.threadCount());
         double ratio = drainNanos / (double) Math.max(1, settings.backlogLimit().toNanos());
-        backlogController.recordEstimate(
-                ratio,
-                indexers.values().stream()
-                        .allMatch(indexer -> indexer.getSharing().isFullyReplicated()));
+        boolean paced = indexers.values().stream().anyMatch(CopyIndexer::isSearched)
+                && indexers.values().stream().noneMatch(CopyIndexer::isDegraded);
+        backlogController.recordEstimate(ratio, paced);
         exchange.expireOffers();
         delegation.sampleUtilization();
         pool.setCatchingUp(catchUpDetector.updateState(

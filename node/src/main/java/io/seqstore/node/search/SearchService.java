@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import java.util.function.BooleanSupplier;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
@@ -138,7 +139,22 @@ public final class SearchService implements AutoCloseable {
         }
     }
 
-    private @Nullable String registerIfScroll(DistributedSearch search, SearchRequest request) {
+    /**
+ * Runs a search on indices that are not confirmed yet. Returns null if {@link #executeSearch} has to repeat it. Blocks.
+ *
+ * @param areIndicesConfirmed called after the search, whether it succeeded or failed
+ */
+public @Nullable SearchResult attemptSearch(SearchRequest request, BooleanSupplier areIndicesConfirmed, SearchTask task) throws IOException, InterruptedException {
+ try (DistributedSearch search = openSearch(request)) {
+  SearchResult result = search.executePage(task);
+  return areIndicesConfirmed.getAsBoolean() && search.countDeletedIndices() == 0 ? result : null;
+ } catch (StoreException e) {
+  if (e instanceof DistributedSearch.FetchFailedException || !areIndicesConfirmed.getAsBoolean()) { return null; }
+  throw e;
+ }
+}
+
+private @Nullable String registerIfScroll(DistributedSearch search, SearchRequest request) {
         if (request.scrollKeepAlive() == null) {
             return null;
         }

@@ -80,8 +80,8 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
         fields.getChoice("wait_for_completion", "true");
         fields.rejectUnreadKeys();
         boolean refreshes = request.getBooleanParameter("refresh", false);
-        SearchRequest searchRequest = new SearchTargets(catalog, request)
-                .createRequest(body, request.getDurationParameter("scroll", Duration.ofMinutes(5)));
+        SearchTargets targets = new SearchTargets(catalog, request);
+SearchRequest searchRequest = targets.createRequest(targets.resolveIndices(), body, request.getDurationParameter("scroll", Duration.ofMinutes(5)));
         for (IndexMetadata index : searchRequest.indices()) {
             // The counts in the response reveal what the documents contain.
             IndexResolver.checkAuthorization(

@@ -85,7 +85,7 @@ record MultiSearchEndpoint(SearchService service, Catalog catalog) {
 
     private byte[] executeSearch(SearchTargets targets, ObjectNode body, SearchTask task, SearchTask responseTask) {
         try (task) {
-            SearchResult result = service.executeSearch(() -> targets.createRequest(body, null), task);
+            SearchResult result = targets.executeSearch(service, body, null, task);
             byte[] response = RawJson.renderObject(task, generator -> {
                 SearchEndpoints.renderResult(result, targets.request(), generator);
                 generator.writeNumberField("status", 200);

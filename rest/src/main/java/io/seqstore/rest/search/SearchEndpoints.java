@@ -58,10 +58,7 @@ public final class SearchEndpoints {
         SearchParameters.mergeAll(request, body);
         try (SearchTask task = service.createTask()) {
             request.addDisconnectListener(task::cancel);
-            SearchResult result = service.executeSearch(
-                    () -> new SearchTargets(catalog, request)
-                            .createRequest(body, ScrollEndpoints.getKeepAlive(request)),
-                    task);
+            SearchResult result = new SearchTargets(catalog, request).executeSearch(service, body, ScrollEndpoints.getKeepAlive(request), task);
             return createResponse(
                     service,
                     request,
@@ -93,7 +90,7 @@ public final class SearchEndpoints {
         try (SearchTask task = service.createTask()) {
             request.addDisconnectListener(task::cancel);
             SearchResult result =
-                    service.executeSearch(() -> new SearchTargets(catalog, request).createRequest(body, null), task);
+                    new SearchTargets(catalog, request).executeSearch(service, body, null, task);
             return createResponse(service, request, RawJson.renderObject(task, generator -> {
                 generator.writeNumberField("count", result.getTotalHits());
                 result.renderShards(generator);

@@ -56,7 +56,7 @@ final class HistogramAggregator extends BucketAggregator {
         column.openSegment(segment);
     }
 
-    /** A block whose values all lie in one bucket is counted without reading them. */
+    /** A block whose values all lie in one bucket is counted without reading them, and one in two buckets without keys. */
     @Override
     public void collectSegment(SegmentMatches matches) throws IOException {
         int maxDocument = matches.getSegment().reader().maxDoc();
@@ -66,13 +66,31 @@ final class HistogramAggregator extends BucketAggregator {
         }
         for (ValueBlock block : ValueBlock.readBlocks(column.getSkipper(), maxDocument)) {
             int matchCount = matches.countRange(block.start(), block.end());
-            if (matchCount > 0 && currentRun.contains(block.minimum()) && currentRun.contains(block.maximum())) {
-                countRun(currentRun, matchCount);
-            } else if (matchCount > 0) {
-                matches.forEachBatch(block.start(), block.end(), this::collectBatch);
-            }
-        }
-    }
+            if (matchCount > 0) { countBlock(matches, block, matchCount); } } }
+
+private void countBlock(SegmentMatches matches, ValueBlock block, int matchCount) throws IOException {
+ Run lower = previousRun.contains(block.minimum()) ? previousRun : currentRun;
+ Run upper = previousRun.contains(block.maximum()) ? previousRun : currentRun;
+ if (lower.contains(block.minimum()) && lower.contains(block.maximum())) {
+  countRun(lower, matchCount);
+ } else if (lower.contains(block.minimum()) && upper.contains(block.maximum()) && upper.contains(lower.last + 1)) {
+  matches.forEachBatch(block.start(), block.end(), batch -> {
+   int upperCount = countValuesAbove(batch, lower.last);
+   countRun(lower, batch.count - upperCount);
+   countRun(upper, upperCount);
+  });
+ } else {
+  matches.forEachBatch(block.start(), block.end(), this::collectBatch);
+ }
+}
+
+private int countValuesAbove(DocumentBatch batch, long limit) throws IOException {
+ int valueCount = column.readValues(batch);
+ long[] values = column.values;
+ long count = 0;
+ for (int index = 0; index < valueCount; index++) { count += (limit - values[index]) >>> 63; }
+ return (int) count;
+}
 
     private void countRun(Run run, int documentCount) {
         if (run.key != NO_KEY) {

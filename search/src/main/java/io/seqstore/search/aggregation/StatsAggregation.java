@@ -1,5 +1,7 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.query.SegmentMatches;
+import org.apache.lucene.index.DocValuesSkipper;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -22,7 +24,19 @@ record StatsAggregation(String type, FieldOptions options) implements Aggregatio
         ValueType valueType = source.getType();
         return new MetricAggregator<Result>(context, topLevel, source, () -> new Result(source.getResultFormat())) {
             @Override
-            void addValues(Result result, int start, int end) {
+public void collectSegment(SegmentMatches matches) throws IOException {
+ DocValuesSkipper bounds = column.getSkipper();
+ if ((type.equals("min") || type.equals("max")) && bounds != null && options.missing() == null) {
+  Result result = results.getOrCreate(0);
+  double minimum = valueType.toDouble(bounds.minValue());
+  double maximum = valueType.toDouble(bounds.maxValue());
+  if (matches.isWholeSegment()) { result.addExtremes(bounds.docCount(), minimum, maximum); }
+  if (type.equals("min") ? minimum >= result.minimum : maximum <= result.maximum) { return; }
+ }
+ matches.forEachBatch(this::collectBatch);
+}
+
+@Override void addValues(Result result, int start, int end) {
                 long minimum = Long.MAX_VALUE;
                 long maximum = Long.MIN_VALUE;
                 for (int index = start; index < end; index++) {

@@ -26,6 +26,7 @@ final class BudgetedTermsQuery extends MultiTermQuery {
         super(query.getField(), query.getRewriteMethod());
         this.query = query;
         this.context = context;
+context.expandsTerms = true;
     }
 
     @Override

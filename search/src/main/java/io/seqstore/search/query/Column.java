@@ -74,7 +74,12 @@ public final class Column {
         return terms.getValueCount() == 0 ? null : source.variants.getFirst().getTermCounts(requireNonNull(reader));
     }
 
-    /** Returns whether every document of the open segment has exactly one value. */
+    /** Returns whether {@link #readValues} can find a value in the open segment. */
+public boolean hasValues() {
+ return isDense() || source.missingValue != null || terms.getValueCount() > 0 || Arrays.stream(numbers).anyMatch(variant -> variant.cost() > 0);
+}
+
+/** Returns whether every document of the open segment has exactly one value. */
     public boolean isDense() {
         return denseValues != null;
     }

@@ -49,8 +49,10 @@ public final class FieldHitCollector {
         if (!mustVisit(ValueBlock.ofSegment(skipper, maxDocument), isCounted)) {
             return;
         }
-        List<ValueBlock> ascendingBlocks = ValueBlock.readBlocks(skipper, maxDocument);
-        List<ValueBlock> blocks = column.key.descending() ? ascendingBlocks.reversed() : ascendingBlocks;
+        matches.prepareRanges();
+boolean isReversed = topHits.isVisitedInReverse();
+List<ValueBlock> ascendingBlocks = ValueBlock.readBlocks(skipper, maxDocument);
+        List<ValueBlock> blocks = isReversed ? ascendingBlocks.reversed() : ascendingBlocks;
         long windowSize = 1;
         int first = 0;
         while (first < blocks.size()) {
@@ -72,14 +74,12 @@ public final class FieldHitCollector {
 
     private int collectWindow(SegmentMatches matches, int start, int end) throws IOException {
         SegmentMatches.BatchConsumer consumer = batch -> topHits.collectBatch(batch, null);
-        return column.key.descending()
-                ? matches.forEachBatchInReverse(start, end, consumer)
+        return topHits.isVisitedInReverse() ? matches.forEachBatchInReverse(start, end, consumer)
                 : matches.forEachBatch(start, end, consumer);
     }
 
     private boolean mustVisit(ValueBlock block, boolean isCounted) {
-        return topHits.isCompetitive(block.minimum(), block.maximum())
-                || (block.hasMissingValues() && topHits.isCompetitive(column.getMissingRank(), column.getMissingRank()))
+        return (column.hasSegmentValues() && topHits.isCompetitive(block.minimum(), block.maximum())) || (block.hasMissingValues() && topHits.isMissingValueCompetitive(block.start()))
                 || (!isCounted && !counter.isLimitExceeded());
     }
 }

@@ -69,6 +69,7 @@ public final class TopHits {
     }
 
     private void updateRankRange() throws IOException {
+for (int index = 0; bottom != null && index < columns.length; index++) { columns[index].setBottom(bottom.sortValues()[index]); }
         Hit lowest = columns[0].key.descending() ? bottom : after;
         Hit highest = columns[0].key.descending() ? after : bottom;
         minimumRank = lowest == null ? Long.MIN_VALUE : columns[0].getRank(lowest.sortValues()[0], Long.MIN_VALUE);
@@ -80,7 +81,30 @@ public final class TopHits {
         return lowestRank <= maximumRank && highestRank >= minimumRank;
     }
 
-    /** Returns the score that later documents need, if the first key is the descending score, or else 0. */
+    /** Returns whether a document of the open segment without a first-key value can be collected, from {@code start} on. */
+boolean isMissingValueCompetitive(int start) {
+ boolean losesTie = columns.length == 1 && bottom != null && bottom.sortValues()[0] == null && losesTie(start, bottom);
+ return !losesTie && isCompetitive(columns[0].getMissingRank(), columns[0].getMissingRank());
+}
+
+/** Among equal keywords, the second key decides. */
+boolean isVisitedInReverse() { return columns[columns[0].isBinary() && columns.length > 1 ? 1 : 0].isVisitedInReverse(); }
+
+private boolean losesTie(int document, Hit other) {
+ return shardIndex == other.shardIndex() ? documentBase + document > other.document() : shardIndex > other.shardIndex();
+}
+
+/** Decides by ranks where it can, because a field with few values has many ties. */
+private boolean canPrecedeBottom(DocumentBatch batch, int position) {
+ if (bottom == null) { return true; }
+ for (SortColumn column : columns) {
+  int comparison = column.compareToBottom(position);
+  if (comparison != 0) { return comparison < 0; }
+ }
+ return !losesTie(batch.documents[position], bottom);
+}
+
+/** Returns the score that later documents need, if the first key is the descending score, or else 0. */
     float getMinimumScore() {
         if (bottom == null || !columns[0].key.isScore() || !columns[0].key.descending()) {
             return 0;
@@ -98,8 +122,7 @@ public final class TopHits {
         } else {
             first.readRanks(batch);
         }
-        // Timestamps mostly ascend, so the best documents of a descending sort come last.
-        boolean reversed = first.key.descending() && !first.key.isScore();
+        boolean reversed = isVisitedInReverse();
         boolean hasCandidate = false;
         for (int index = 0; index < batch.count; index++) {
             int position = reversed ? batch.count - 1 - index : index;
@@ -108,7 +131,7 @@ public final class TopHits {
                     columns[keyIndex].readRanks(batch);
                 }
                 hasCandidate = true;
-                offerHit(createHit(batch, position, scores == null ? Float.NaN : scores[position]));
+                if (canPrecedeBottom(batch, position)) { offerHit(createHit(batch, position, scores == null ? Float.NaN : scores[position])); }
             }
         }
     }

@@ -116,7 +116,7 @@ final class QueryHandler {
         @Override
         public void processShard(int shardIndex, ShardView shard) throws IOException {
             task.checkActive();
-            phase.searchShard(shardIndex, shard.view(), shard.index(), shard.indexNames());
+            phase.searchShard(shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments);
         }
 
         @Override

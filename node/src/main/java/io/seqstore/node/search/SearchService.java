@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import java.util.function.BooleanSupplier;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
@@ -31,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -140,21 +140,25 @@ public final class SearchService implements AutoCloseable {
     }
 
     /**
- * Runs a search on indices that are not confirmed yet. Returns null if {@link #executeSearch} has to repeat it. Blocks.
- *
- * @param areIndicesConfirmed called after the search, whether it succeeded or failed
- */
-public @Nullable SearchResult attemptSearch(SearchRequest request, BooleanSupplier areIndicesConfirmed, SearchTask task) throws IOException, InterruptedException {
- try (DistributedSearch search = openSearch(request)) {
-  SearchResult result = search.executePage(task);
-  return areIndicesConfirmed.getAsBoolean() && search.countDeletedIndices() == 0 ? result : null;
- } catch (StoreException e) {
-  if (e instanceof DistributedSearch.FetchFailedException || !areIndicesConfirmed.getAsBoolean()) { return null; }
-  throw e;
- }
-}
+     * Runs a search on indices that are not confirmed yet. Returns null if {@link #executeSearch} has to repeat it. Blocks.
+     *
+     * @param areIndicesConfirmed called after the search, whether it succeeded or failed
+     */
+    public @Nullable SearchResult attemptSearch(
+            SearchRequest request, BooleanSupplier areIndicesConfirmed, SearchTask task)
+            throws IOException, InterruptedException {
+        try (DistributedSearch search = openSearch(request)) {
+            SearchResult result = search.executePage(task);
+            return areIndicesConfirmed.getAsBoolean() && search.countDeletedIndices() == 0 ? result : null;
+        } catch (StoreException e) {
+            if (e instanceof DistributedSearch.FetchFailedException || !areIndicesConfirmed.getAsBoolean()) {
+                return null;
+            }
+            throw e;
+        }
+    }
 
-private @Nullable String registerIfScroll(DistributedSearch search, SearchRequest request) {
+    private @Nullable String registerIfScroll(DistributedSearch search, SearchRequest request) {
         if (request.scrollKeepAlive() == null) {
             return null;
         }

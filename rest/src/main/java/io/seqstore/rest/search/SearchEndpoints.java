@@ -58,7 +58,8 @@ public final class SearchEndpoints {
         SearchParameters.mergeAll(request, body);
         try (SearchTask task = service.createTask()) {
             request.addDisconnectListener(task::cancel);
-            SearchResult result = new SearchTargets(catalog, request).executeSearch(service, body, ScrollEndpoints.getKeepAlive(request), task);
+            SearchResult result = new SearchTargets(catalog, request)
+                    .executeSearch(service, body, ScrollEndpoints.getKeepAlive(request), task);
             return createResponse(
                     service,
                     request,
@@ -89,8 +90,7 @@ public final class SearchEndpoints {
         SearchParameters.mergeQuery(request, body.put("size", 0).put("track_total_hits", true));
         try (SearchTask task = service.createTask()) {
             request.addDisconnectListener(task::cancel);
-            SearchResult result =
-                    new SearchTargets(catalog, request).executeSearch(service, body, null, task);
+            SearchResult result = new SearchTargets(catalog, request).executeSearch(service, body, null, task);
             return createResponse(service, request, RawJson.renderObject(task, generator -> {
                 generator.writeNumberField("count", result.getTotalHits());
                 result.renderShards(generator);

@@ -1,22 +1,22 @@
 package io.seqstore.rest.search;
 
-import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import io.seqstore.node.catalog.IndexResolver;
-import io.seqstore.node.search.SearchResult;
-import io.seqstore.node.search.SearchService;
-import io.seqstore.search.query.SearchTask;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.search.SearchRequest;
+import io.seqstore.node.search.SearchResult;
+import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.RestRequest;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,37 +27,51 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
     }
 
     /** Blocks. */
-List<IndexMetadata> resolveIndices() { return resolveConfirmedIndices().join(); }
+    List<IndexMetadata> resolveIndices() {
+        return resolveConfirmedIndices().join();
+    }
 
-private CompletableFuture<List<IndexMetadata>> resolveConfirmedIndices() {
- return catalog.resolveIndices(parameters.apply("index"), IndexOptions.parse(parameters), request::isIndexAllowed)
-   .thenApply(resolved -> resolved.indices().stream().map(RestoreBlock::requireRestored).toList());
-}
+    private CompletableFuture<List<IndexMetadata>> resolveConfirmedIndices() {
+        return catalog.resolveIndices(
+                        parameters.apply("index"), IndexOptions.parse(parameters), request::isIndexAllowed)
+                .thenApply(resolved -> resolved.indices().stream()
+                        .map(RestoreBlock::requireRestored)
+                        .toList());
+    }
 
-/**
- * Searches the indices that the local metadata names while the controller confirms them, and searches again if they
- * turn out to differ. Blocks.
- */
-SearchResult executeSearch(SearchService service, ObjectNode body, @Nullable Duration scrollKeepAlive, SearchTask task) throws IOException, InterruptedException {
- if (scrollKeepAlive == null) {
-  CompletableFuture<List<IndexMetadata>> confirmed = resolveConfirmedIndices();
-  List<IndexMetadata> assumed = confirmed.isDone() ? confirmed.join() : resolveLocalIndices();
-  SearchResult result = service.attemptSearch(createRequest(assumed, body, null), () -> confirmed.join().equals(assumed), task);
-  if (result != null) { return result; }
- }
- return service.executeSearch(() -> createRequest(resolveIndices(), body, scrollKeepAlive), task);
-}
+    /**
+     * Searches the indices that the local metadata names while the controller confirms them, and searches again if they
+     * turn out to differ. Blocks.
+     */
+    SearchResult executeSearch(
+            SearchService service, ObjectNode body, @Nullable Duration scrollKeepAlive, SearchTask task)
+            throws IOException, InterruptedException {
+        if (scrollKeepAlive == null) {
+            CompletableFuture<List<IndexMetadata>> confirmed = resolveConfirmedIndices();
+            List<IndexMetadata> assumed = confirmed.isDone() ? confirmed.join() : resolveLocalIndices();
+            SearchResult result = service.attemptSearch(
+                    createRequest(assumed, body, null), () -> confirmed.join().equals(assumed), task);
+            if (result != null) {
+                return result;
+            }
+        }
+        return service.executeSearch(() -> createRequest(resolveIndices(), body, scrollKeepAlive), task);
+    }
 
-private List<IndexMetadata> resolveLocalIndices() {
- try {
-  return new IndexResolver(catalog.getMetadataAccess().getMetadata(), IndexOptions.parse(parameters), request::isIndexAllowed).resolveIndices(parameters.apply("index"));
- } catch (StoreException _) {
-  // The error counts only if the confirmed metadata causes it too.
-  return List.of();
- }
-}
+    private List<IndexMetadata> resolveLocalIndices() {
+        try {
+            return new IndexResolver(
+                            catalog.getMetadataAccess().getMetadata(),
+                            IndexOptions.parse(parameters),
+                            request::isIndexAllowed)
+                    .resolveIndices(parameters.apply("index"));
+        } catch (StoreException _) {
+            // The error counts only if the confirmed metadata causes it too.
+            return List.of();
+        }
+    }
 
-SearchRequest createRequest(List<IndexMetadata> indices, ObjectNode body, @Nullable Duration scrollKeepAlive) {
+    SearchRequest createRequest(List<IndexMetadata> indices, ObjectNode body, @Nullable Duration scrollKeepAlive) {
         String searchType = parameters.apply("search_type");
         if (searchType != null && !searchType.equals("query_then_fetch")) {
             throw StoreException.ofIllegalArgument("[search_type] does not support [" + searchType + "]");
@@ -71,7 +85,8 @@ SearchRequest createRequest(List<IndexMetadata> indices, ObjectNode body, @Nulla
         }
         String routing = parameters.apply("routing");
         String allowPartial = parameters.apply("allow_partial_search_results");
-        return new SearchRequest(indices,
+        return new SearchRequest(
+                indices,
                 // A scroll modifies its body, which another attempt may need.
                 scrollKeepAlive == null ? body : body.deepCopy(),
                 parameters.apply("preference"),

@@ -1,15 +1,22 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.query.QueryContext;
+import java.util.List;
+import java.util.function.Function;
 
 /** The shard that aggregators read. */
 final class AggregationContext {
 
+    final int shardIndex;
+    final Function<long[], List<StoredDocument>> documentLoader;
     private final QueryContext shard;
     /** Set while a histogram builds the bucket that fills its gaps, in which a terms aggregation lists no terms. */
     boolean isBuildingGapBucket;
 
-    AggregationContext(QueryContext shard) {
+    AggregationContext(QueryContext shard, int shardIndex, Function<long[], List<StoredDocument>> documentLoader) {
+        this.shardIndex = shardIndex;
+        this.documentLoader = documentLoader;
         this.shard = shard;
     }
 

@@ -66,6 +66,7 @@ public final class Aggregations {
             case "date_histogram" ->
                 new HistogramAggregation(type, HistogramScale.parseDate(fields), fields, children, nowMillis);
             case "range", "date_range" -> new RangeAggregation(type, fields, children, nowMillis);
+            case "composite" -> CompositeAggregation.parse(fields, children);
             case "filters" -> FiltersAggregation.parse(fields, children, queryParser);
             case "missing" -> FiltersAggregation.ofMissingField(fields.requireString("field"), children);
             default -> parseMetric(type, fields, children);
@@ -76,8 +77,9 @@ public final class Aggregations {
 
     private static Aggregation parseMetric(String type, JsonFields fields, Aggregations children) {
         Aggregation metric = switch (type) {
-            case "min", "max", "sum", "avg", "stats", "value_count" ->
-                new StatsAggregation(type, FieldOptions.parse(type, fields));
+            case "min", "max", "sum", "avg", "stats", "extended_stats", "value_count" ->
+                StatsAggregation.parse(type, fields);
+            case "top_hits" -> TopHitsAggregation.parse(fields);
             case "cardinality" -> new CardinalityAggregation(fields);
             case "percentiles" -> new PercentilesAggregation(fields);
             default -> throw JsonFields.createError("aggregation type [" + type + "] is not supported");

@@ -66,31 +66,39 @@ final class HistogramAggregator extends BucketAggregator {
         }
         for (ValueBlock block : ValueBlock.readBlocks(column.getSkipper(), maxDocument)) {
             int matchCount = matches.countRange(block.start(), block.end());
-            if (matchCount > 0) { countBlock(matches, block, matchCount); } } }
+            if (matchCount > 0) {
+                countBlock(matches, block, matchCount);
+            }
+        }
+    }
 
-private void countBlock(SegmentMatches matches, ValueBlock block, int matchCount) throws IOException {
- Run lower = previousRun.contains(block.minimum()) ? previousRun : currentRun;
- Run upper = previousRun.contains(block.maximum()) ? previousRun : currentRun;
- if (lower.contains(block.minimum()) && lower.contains(block.maximum())) {
-  countRun(lower, matchCount);
- } else if (lower.contains(block.minimum()) && upper.contains(block.maximum()) && upper.contains(lower.last + 1)) {
-  matches.forEachBatch(block.start(), block.end(), batch -> {
-   int upperCount = countValuesAbove(batch, lower.last);
-   countRun(lower, batch.count - upperCount);
-   countRun(upper, upperCount);
-  });
- } else {
-  matches.forEachBatch(block.start(), block.end(), this::collectBatch);
- }
-}
+    private void countBlock(SegmentMatches matches, ValueBlock block, int matchCount) throws IOException {
+        Run lower = previousRun.contains(block.minimum()) ? previousRun : currentRun;
+        Run upper = previousRun.contains(block.maximum()) ? previousRun : currentRun;
+        if (lower.contains(block.minimum()) && lower.contains(block.maximum())) {
+            countRun(lower, matchCount);
+        } else if (lower.contains(block.minimum())
+                && upper.contains(block.maximum())
+                && upper.contains(lower.last + 1)) {
+            matches.forEachBatch(block.start(), block.end(), batch -> {
+                int upperCount = countValuesAbove(batch, lower.last);
+                countRun(lower, batch.count - upperCount);
+                countRun(upper, upperCount);
+            });
+        } else {
+            matches.forEachBatch(block.start(), block.end(), this::collectBatch);
+        }
+    }
 
-private int countValuesAbove(DocumentBatch batch, long limit) throws IOException {
- int valueCount = column.readValues(batch);
- long[] values = column.values;
- long count = 0;
- for (int index = 0; index < valueCount; index++) { count += (limit - values[index]) >>> 63; }
- return (int) count;
-}
+    private int countValuesAbove(DocumentBatch batch, long limit) throws IOException {
+        int valueCount = column.readValues(batch);
+        long[] values = column.values;
+        long count = 0;
+        for (int index = 0; index < valueCount; index++) {
+            count += (limit - values[index]) >>> 63;
+        }
+        return (int) count;
+    }
 
     private void countRun(Run run, int documentCount) {
         if (run.key != NO_KEY) {

@@ -15,11 +15,11 @@ final class KeyDictionary {
     private final ValueType type;
     private final LongIntHashMap keysByNumber = new LongIntHashMap();
     private final LongArrayList numbers = new LongArrayList();
-    
-/** A direct-mapped cache, which holds all values of a field such as a status code. */
-private final int[] recentKeys = new int[1024];
 
-private final BytesRefHash strings = new BytesRefHash();
+    /** A direct-mapped cache, which holds all values of a field such as a status code. */
+    private final int[] recentKeys = new int[1024];
+
+    private final BytesRefHash strings = new BytesRefHash();
 
     KeyDictionary(AggregationContext context, ValueType type) {
         this.context = context;
@@ -31,16 +31,16 @@ private final BytesRefHash strings = new BytesRefHash();
     }
 
     int addNumber(long number) {
- int recentSlot = (int) (number & (recentKeys.length - 1));
- int key = recentKeys[recentSlot];
- if (key >= numbers.size() || numbers.buffer[key] != number) {
-  key = findOrInsertNumber(number);
-  recentKeys[recentSlot] = key;
- }
- return key;
-}
+        int recentSlot = (int) (number & (recentKeys.length - 1));
+        int key = recentKeys[recentSlot];
+        if (key >= numbers.size() || numbers.buffer[key] != number) {
+            key = findOrInsertNumber(number);
+            recentKeys[recentSlot] = key;
+        }
+        return key;
+    }
 
-private int findOrInsertNumber(long number) {
+    private int findOrInsertNumber(long number) {
         int slot = keysByNumber.indexOf(number);
         if (slot >= 0) {
             return keysByNumber.indexGet(slot);

@@ -1,15 +1,23 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SegmentMatches;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
 
 /** Computes the aggregations of a request on one shard. Not thread-safe. */
 public final class ShardAggregator {
     private final AggregatorGroup group;
 
-    public ShardAggregator(Aggregations aggregations, QueryContext shard) throws IOException {
-        group = new AggregatorGroup(aggregations, new AggregationContext(shard), true);
+    public ShardAggregator(
+            Aggregations aggregations,
+            QueryContext shard,
+            int shardIndex,
+            Function<long[], List<StoredDocument>> documentLoader)
+            throws IOException {
+        group = new AggregatorGroup(aggregations, new AggregationContext(shard, shardIndex, documentLoader), true);
     }
 
     public void collectSegment(SegmentMatches matches) throws IOException {

@@ -1,51 +1,72 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.SegmentMatches;
-import org.apache.lucene.index.DocValuesSkipper;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.List;
+import org.apache.lucene.index.DocValuesSkipper;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code stats} aggregation and its parts: {@code min}, {@code max}, {@code sum}, {@code avg} and {@code value_count}. */
-record StatsAggregation(String type, FieldOptions options) implements Aggregation {
+/** The {@code extended_stats} aggregation and its parts: {@code stats}, {@code min}, {@code max}, {@code sum}, {@code avg} and {@code value_count}. */
+record StatsAggregation(String type, FieldOptions options, double sigma) implements Aggregation {
+    private static final String EXTENDED_TYPE = "extended_stats";
+
+    static StatsAggregation parse(String type, JsonFields fields) {
+        double sigma = type.equals(EXTENDED_TYPE) ? fields.getDouble("sigma", 2) : 0;
+        if (sigma < 0) {
+            throw StoreException.ofIllegalArgument("[sigma] must be at least [0], but is [" + sigma + "]");
+        }
+        return new StatsAggregation(type, FieldOptions.parse(type, fields), sigma);
+    }
+
     @Override
     public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
         ValueSource source = type.equals("value_count")
                 ? options.resolveValues(context)
                 : options.resolveNumbers(context, ValueType.DOUBLE);
         ValueType valueType = source.getType();
+        boolean isExtended = type.equals(EXTENDED_TYPE);
         return new MetricAggregator<Result>(context, topLevel, source, () -> new Result(source.getResultFormat())) {
             @Override
-public void collectSegment(SegmentMatches matches) throws IOException {
- DocValuesSkipper bounds = column.getSkipper();
- if ((type.equals("min") || type.equals("max")) && bounds != null && options.missing() == null) {
-  Result result = results.getOrCreate(0);
-  double minimum = valueType.toDouble(bounds.minValue());
-  double maximum = valueType.toDouble(bounds.maxValue());
-  if (matches.isWholeSegment()) { result.addExtremes(bounds.docCount(), minimum, maximum); }
-  if (type.equals("min") ? minimum >= result.minimum : maximum <= result.maximum) { return; }
- }
- matches.forEachBatch(this::collectBatch);
-}
+            public void collectSegment(SegmentMatches matches) throws IOException {
+                DocValuesSkipper bounds = column.getSkipper();
+                if ((type.equals("min") || type.equals("max")) && bounds != null && options.missing() == null) {
+                    Result result = results.getOrCreate(0);
+                    double minimum = valueType.toDouble(bounds.minValue());
+                    double maximum = valueType.toDouble(bounds.maxValue());
+                    if (matches.isWholeSegment()) {
+                        result.addExtremes(bounds.docCount(), minimum, maximum);
+                    }
+                    if (type.equals("min") ? minimum >= result.minimum : maximum <= result.maximum) {
+                        return;
+                    }
+                }
+                matches.forEachBatch(this::collectBatch);
+            }
 
-@Override void addValues(Result result, int start, int end) {
+            @Override
+            void addValues(Result result, int start, int end) {
                 long minimum = Long.MAX_VALUE;
                 long maximum = Long.MIN_VALUE;
                 for (int index = start; index < end; index++) {
                     long value = column.values[index];
                     minimum = Math.min(minimum, value);
                     maximum = Math.max(maximum, value);
-                    result.addToSum(valueType.toDouble(value));
+                    result.sum.addValue(valueType.toDouble(value));
                 }
                 result.addExtremes(end - start, valueType.toDouble(minimum), valueType.toDouble(maximum));
+                for (int index = start; isExtended && index < end; index++) {
+                    double value = valueType.toDouble(column.values[index]);
+                    result.sumOfSquares.addValue(value * value);
+                }
             }
         };
     }
@@ -59,18 +80,11 @@ public void collectSegment(SegmentMatches matches) throws IOException {
         private long count;
         private double minimum = Double.POSITIVE_INFINITY;
         private double maximum = Double.NEGATIVE_INFINITY;
-        private double sum;
-        /** The rounding error of {@code sum} (Neumaier summation). */
-        private double compensation;
+        private final CompensatedSum sum = new CompensatedSum();
+        private final CompensatedSum sumOfSquares = new CompensatedSum();
 
         Result(@Nullable FieldFormat fieldFormat) {
             super(StatsAggregation.this.options, fieldFormat);
-        }
-
-        void addToSum(double value) {
-            double newSum = sum + value;
-            compensation += Math.abs(sum) >= Math.abs(value) ? sum - newSum + value : value - newSum + sum;
-            sum = newSum;
         }
 
         void addExtremes(long valueCount, double otherMinimum, double otherMaximum) {
@@ -79,19 +93,24 @@ public void collectSegment(SegmentMatches matches) throws IOException {
             maximum = Math.max(maximum, otherMaximum);
         }
 
-        private double getSum() {
-            return Double.isFinite(sum) ? sum + compensation : sum;
+        private Variance computeVariance() {
+            return Variance.compute(count, sum.getValue(), sumOfSquares.getValue(), sigma);
         }
 
         @Override
         void writeState(WireWriter writer) {
-            writer.writeVarLong(count).writeDouble(minimum).writeDouble(maximum).writeDouble(getSum());
+            writer.writeVarLong(count)
+                    .writeDouble(minimum)
+                    .writeDouble(maximum)
+                    .writeDouble(sum.getValue())
+                    .writeDouble(sumOfSquares.getValue());
         }
 
         @Override
         void mergeState(WireReader reader, SearchTask task) {
             addExtremes(reader.readVarLong(), reader.readDouble(), reader.readDouble());
-            addToSum(reader.readDouble());
+            sum.addValue(reader.readDouble());
+            sumOfSquares.addValue(reader.readDouble());
         }
 
         @Override
@@ -104,17 +123,24 @@ public void collectSegment(SegmentMatches matches) throws IOException {
                 case "count", "value_count" -> (double) count;
                 case "min" -> minimum;
                 case "max" -> maximum;
-                case "avg" -> getSum() / count;
-                case "sum" -> getSum();
-                default ->
-                    throw StoreException.ofIllegalArgument(
-                            "[order] must select one of [count, min, max, avg, sum], but selects [" + name + "]");
+                case "avg" -> sum.getValue() / count;
+                case "sum" -> sum.getValue();
+                default -> {
+                    Double value = type.equals(EXTENDED_TYPE)
+                            ? computeVariance().metrics().get(name)
+                            : null;
+                    if (value == null) {
+                        throw StoreException.ofIllegalArgument(
+                                "[order] selects [" + name + "], which is not a metric of [" + type + "]");
+                    }
+                    yield value;
+                }
             };
         }
 
         @Override
         public double getOrderValue(List<String> path) {
-            return getMetric(type.equals("stats") && !path.isEmpty() ? path.getFirst() : type);
+            return getMetric(type.endsWith("stats") && !path.isEmpty() ? path.getFirst() : type);
         }
 
         @Override
@@ -124,14 +150,33 @@ public void collectSegment(SegmentMatches matches) throws IOException {
                 return;
             }
             ValueFormat format = count == 0 ? ValueFormat.RAW : getFormat(ValueType.DOUBLE);
-            if (type.equals("stats")) {
+            if (type.endsWith("stats")) {
                 context.generator.writeNumberField("count", count);
                 for (String name : List.of("min", "max", "avg", "sum")) {
                     context.writeMetric(name, getMetric(name), format);
                 }
+                if (type.equals(EXTENDED_TYPE)) {
+                    computeVariance().renderFields(context.generator, format);
+                }
             } else {
                 context.writeMetric("value", getMetric(type), format);
             }
+        }
+    }
+
+    /** Neumaier summation. */
+    private static final class CompensatedSum {
+        private double sum;
+        private double roundingError;
+
+        void addValue(double value) {
+            double newSum = sum + value;
+            roundingError += Math.abs(sum) >= Math.abs(value) ? sum - newSum + value : value - newSum + sum;
+            sum = newSum;
+        }
+
+        double getValue() {
+            return Double.isFinite(sum) ? sum + roundingError : sum;
         }
     }
 }

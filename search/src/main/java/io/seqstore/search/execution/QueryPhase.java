@@ -5,6 +5,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.ShardAggregator;
+import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.QueryContext;
@@ -15,6 +16,7 @@ import io.seqstore.search.query.sort.TopHits;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +38,17 @@ public final class QueryPhase {
     }
 
     /** If this throws, the shard has contributed nothing, or {@link #getResult} throws too. */
-    public void searchShard(int shardIndex, SearchView view, IndexMetadata index, Supplier<List<String>> indexNames)
+    public void searchShard(
+            int shardIndex,
+            SearchView view,
+            IndexMetadata index,
+            Supplier<List<String>> indexNames,
+            Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
         try (QueryContext context =
                 new QueryContext(view, index, indexNames, source.nowMillis(), task, new FieldErrors())) {
-            ShardAggregator aggregator = new ShardAggregator(source.aggregations(), context);
+            ShardAggregator aggregator =
+                    new ShardAggregator(source.aggregations(), context, shardIndex, documentLoader);
             HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
             TopHits topHits = source.size() == 0
                     ? null

@@ -26,7 +26,7 @@ final class BudgetedTermsQuery extends MultiTermQuery {
         super(query.getField(), query.getRewriteMethod());
         this.query = query;
         this.context = context;
-context.expandsTerms = true;
+        context.expandsTerms = true;
     }
 
     @Override

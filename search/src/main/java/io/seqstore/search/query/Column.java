@@ -75,11 +75,14 @@ public final class Column {
     }
 
     /** Returns whether {@link #readValues} can find a value in the open segment. */
-public boolean hasValues() {
- return isDense() || source.missingValue != null || terms.getValueCount() > 0 || Arrays.stream(numbers).anyMatch(variant -> variant.cost() > 0);
-}
+    public boolean hasValues() {
+        return isDense()
+                || source.missingValue != null
+                || terms.getValueCount() > 0
+                || Arrays.stream(numbers).anyMatch(variant -> variant.cost() > 0);
+    }
 
-/** Returns whether every document of the open segment has exactly one value. */
+    /** Returns whether every document of the open segment has exactly one value. */
     public boolean isDense() {
         return denseValues != null;
     }

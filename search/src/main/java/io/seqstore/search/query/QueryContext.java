@@ -36,9 +36,8 @@ public final class QueryContext implements AutoCloseable {
     private final FieldErrors fieldErrors;
     private int clauseCount;
 
-/** Whether creating a scorer enumerates terms, which can cost far more than using it. */
-boolean expandsTerms;
-
+    /** Whether creating a scorer enumerates terms, which can cost far more than using it. */
+    boolean expandsTerms;
 
     private long usedBytes;
     private long reservedBytes;

@@ -80,9 +80,13 @@ public final class SegmentMatches {
     }
 
     /** Call before visiting several ranges, each of which would otherwise create a scorer. */
-public void prepareRanges() throws IOException { if (context.expandsTerms && matchBits == null) { materialize(); } }
+    public void prepareRanges() throws IOException {
+        if (context.expandsTerms && matchBits == null) {
+            materialize();
+        }
+    }
 
-/** Returns the number of matches from {@code start} to {@code end}, exclusive. Call {@link #materialize} first. */
+    /** Returns the number of matches from {@code start} to {@code end}, exclusive. Call {@link #materialize} first. */
     public int countRange(int start, int end) {
         return matchBits != null ? matchBits.cardinality(start, end) : count == 0 ? 0 : end - start;
     }

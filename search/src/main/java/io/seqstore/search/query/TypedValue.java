@@ -5,6 +5,7 @@ import io.seqstore.common.wire.WireWriter;
 import java.math.BigDecimal;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sort value or bucket key. Each carries its type because a dynamic field can have another type in each shard: numbers
@@ -33,6 +34,25 @@ public record TypedValue(ValueType type, long number, BytesRef bytes) implements
         return type.isBinary()
                 ? ofBytes(type, new BytesRef(reader.readByteArray()))
                 : ofNumber(type, reader.readLong());
+    }
+
+    public static @Nullable TypedValue readOptional(WireReader reader) {
+        return reader.readBoolean() ? readFrom(reader) : null;
+    }
+
+    public static void writeOptional(@Nullable TypedValue value, WireWriter writer) {
+        writer.writeBoolean(value != null);
+        if (value != null) {
+            value.writeTo(writer);
+        }
+    }
+
+    public static int compareOptional(
+            @Nullable TypedValue left, @Nullable TypedValue right, boolean descending, boolean missingFirst) {
+        if (left == null || right == null) {
+            return Boolean.compare(left == null, right == null) * (missingFirst ? -1 : 1);
+        }
+        return descending ? right.compareTo(left) : left.compareTo(right);
     }
 
     public void writeTo(WireWriter writer) {

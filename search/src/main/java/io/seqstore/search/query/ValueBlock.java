@@ -1,17 +1,16 @@
 package io.seqstore.search.query;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
 
 /** The documents of a segment from {@code start} to {@code end}, exclusive, and the bounds of their values in one column. */
 public record ValueBlock(int start, int end, long minimum, long maximum, boolean hasMissingValues) {
-private static final int UNBOUNDED_BLOCK_SIZE = 8192;
-
+    private static final int UNBOUNDED_BLOCK_SIZE = 8192;
 
     /** @param skipper null if the bounds are unknown */
     public static ValueBlock ofSegment(@Nullable DocValuesSkipper skipper, int maxDocument) {
@@ -23,8 +22,16 @@ private static final int UNBOUNDED_BLOCK_SIZE = 8192;
 
     /** Returns blocks that cover all documents; the skipper's own omit those without a value. */
     public static List<ValueBlock> readBlocks(@Nullable DocValuesSkipper skipper, int maxDocument) throws IOException {
-        if (skipper == null) { return IntStream.iterate(0, start -> start < maxDocument, start -> start + UNBOUNDED_BLOCK_SIZE)
- .mapToObj(start -> new ValueBlock(start, Math.min(maxDocument, start + UNBOUNDED_BLOCK_SIZE), Long.MIN_VALUE, Long.MAX_VALUE, true)).toList(); }
+        if (skipper == null) {
+            return IntStream.iterate(0, start -> start < maxDocument, start -> start + UNBOUNDED_BLOCK_SIZE)
+                    .mapToObj(start -> new ValueBlock(
+                            start,
+                            Math.min(maxDocument, start + UNBOUNDED_BLOCK_SIZE),
+                            Long.MIN_VALUE,
+                            Long.MAX_VALUE,
+                            true))
+                    .toList();
+        }
         List<ValueBlock> blocks = new ArrayList<>();
         for (int start = 0; start < maxDocument; start = blocks.getLast().end) {
             skipper.advance(start);

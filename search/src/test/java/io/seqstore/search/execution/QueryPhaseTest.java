@@ -68,7 +68,9 @@ class QueryPhaseTest {
                     new QueryPhase(SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0), null, task);
             for (int index = 0; index < shards.size(); index++) {
                 try (SearchView view = shards.get(index).acquireView()) {
-                    phase.searchShard(index, view, INDEX, () -> List.of(INDEX.name()));
+                    phase.searchShard(index, view, INDEX, () -> List.of(INDEX.name()), _ -> {
+                        throw new AssertionError("no request of this test renders hits");
+                    });
                 }
             }
             phase.getResult().getFieldErrors().throwFirstError();
@@ -228,7 +230,8 @@ class QueryPhaseTest {
             {'sort':'text'} | use a keyword field
             {'size':-1} | [size]
             {'size':'1e999999999'} | [size]
-            {'aggs':{'a':{'composite':{}}}} | [composite]
+            {'aggs':{'a':{'derivative':{}}}}                                | [derivative]
+            {'aggs':{'a':{'top_hits':{}}}}                                  | without [_score]
             {'aggs':{'a':{'sum':{'field':'text.keyword'}}}} | not supported for aggregation [sum]
             {'aggs':{'a':{'terms':{'field':'count','order':{'b':'asc'}}}}} | unknown sub-aggregation [b]
             {'aggs':{'a':{'histogram':{'field':'count','interval':1e-9}}}} | [65536] buckets

@@ -107,6 +107,18 @@ class OpenSearchDifferentialIT {
     }
 
     @Test
+    void computesSameCompositeBucketsAndBucketDetails() {
+        compareRandomRequests(REQUEST_COUNT / 3, queries -> {
+            RandomAggregations aggregations = new RandomAggregations(queries.values(), queries);
+            return "{\"size\":0" + queries.values().nextOption("query", queries.createQuery(1)) + ",\"aggs\":"
+                    + (queries.values().isOneIn(2)
+                            ? "{\"page\":" + aggregations.createComposite() + "}"
+                            : aggregations.createBucketDetails())
+                    + "}";
+        });
+    }
+
+    @Test
     void sortsAndRendersSameHits() {
         compareRandomRequests(queries -> {
             RandomValues values = queries.values();
@@ -242,11 +254,15 @@ class OpenSearchDifferentialIT {
     }
 
     private static void compareRandomRequests(Function<RandomQueries, String> generator) {
+        compareRandomRequests(REQUEST_COUNT, generator);
+    }
+
+    private static void compareRandomRequests(int requestCount, Function<RandomQueries, String> generator) {
         assertNoDifferences(Stream.of("explicit", "dynamic").flatMap(index -> {
             RandomQueries queries =
                     new RandomQueries(new RandomValues(SEED + index.hashCode()), index.equals("dynamic"));
             return Stream.generate(() -> generator.apply(queries))
-                    .limit(REQUEST_COUNT)
+                    .limit(requestCount)
                     .gather(Gatherers.mapConcurrent(4, body -> compareResponses(index, body)));
         }));
     }

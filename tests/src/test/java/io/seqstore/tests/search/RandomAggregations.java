@@ -47,6 +47,47 @@ record RandomAggregations(RandomValues values, RandomQueries queries) {
         return "{" + definition + (depth > 0 ? ",\"aggs\":" + createAggregations(depth - 1, false) : "") + "}";
     }
 
+    /** Avoids arrays of numbers: OpenSearch can count a document once for each value with the same key. */
+    String createComposite() {
+        RandomQueries.Field field = queries.selectValueField();
+        while (field.name().equals("count") || field.name().equals("ratio")) {
+            field = queries.selectValueField();
+        }
+        boolean isDate = values.isOneIn(2);
+
+        String histogram = isDate
+                ? "\"date_histogram\":{\"field\":\"time\",\"calendar_interval\":\"1d\"" + values.nextTimeZone()
+                : "\"histogram\":{\"field\":\"client.port\",\"interval\":14";
+        return "{\"composite\":{\"sources\":[{\"a\":{\"terms\":{\"field\":\"" + field.name() + "\""
+                + createSourceOptions() + "}}},{\"b\":{" + histogram + createSourceOptions() + "}}}]"
+                + values.nextOption("size", "1", "300")
+                + values.nextOption(
+                        "after",
+                        "{\"a\":" + field.generator().get() + ",\"b\":" + (isDate ? "1710028800000" : "28") + "}")
+                + "}" + values.nextOption("aggs", "{\"metric\":" + createMetric() + "}") + "}";
+    }
+
+    private String createSourceOptions() {
+        return values.nextOption("order", "\"desc\"") + values.nextOption("missing_bucket", "true");
+    }
+
+    /** Returns {@code top_hits} and {@code extended_stats}, at the top level or within terms. */
+    String createBucketDetails() {
+        String details = "{\"hits\":{\"top_hits\":{\"sort\":[{\""
+                + values.selectOne("time", queries.selectValueField().name()) + "\":\""
+                + values.selectOne("asc", "desc") + "\"},\"uid\"]"
+                + values.nextOption("size", "1", "7") + values.nextOption("from", "2")
+                + values.nextOption("_source", "false", "[\"message\"]")
+                + values.nextOption("docvalue_fields", "[\"count\"]")
+                + "}},\"spread\":{\"extended_stats\":{\"field\":\"" + values.selectOne("count", "client.port") + "\""
+                + values.nextOption("sigma", "0.5") + values.nextOption("missing", "3")
+                + values.nextOption("format", "\"0.0\"") + "}}}";
+        return values.isOneIn(4)
+                ? details
+                : "{\"parent\":{\"terms\":{\"shard_size\":100,\"field\":\""
+                        + queries.selectValueField().name() + "\"},\"aggs\":" + details + "}}";
+    }
+
     private String describeField(RandomQueries.Field field) {
         return "\"field\":\"" + field.name() + "\""
                 + values.nextOption("missing", field.generator().get());

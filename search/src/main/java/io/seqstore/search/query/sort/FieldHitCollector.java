@@ -50,8 +50,8 @@ public final class FieldHitCollector {
             return;
         }
         matches.prepareRanges();
-boolean isReversed = topHits.isVisitedInReverse();
-List<ValueBlock> ascendingBlocks = ValueBlock.readBlocks(skipper, maxDocument);
+        boolean isReversed = topHits.batchHits.isVisitedInReverse();
+        List<ValueBlock> ascendingBlocks = ValueBlock.readBlocks(skipper, maxDocument);
         List<ValueBlock> blocks = isReversed ? ascendingBlocks.reversed() : ascendingBlocks;
         long windowSize = 1;
         int first = 0;
@@ -74,12 +74,14 @@ List<ValueBlock> ascendingBlocks = ValueBlock.readBlocks(skipper, maxDocument);
 
     private int collectWindow(SegmentMatches matches, int start, int end) throws IOException {
         SegmentMatches.BatchConsumer consumer = batch -> topHits.collectBatch(batch, null);
-        return topHits.isVisitedInReverse() ? matches.forEachBatchInReverse(start, end, consumer)
+        return topHits.batchHits.isVisitedInReverse()
+                ? matches.forEachBatchInReverse(start, end, consumer)
                 : matches.forEachBatch(start, end, consumer);
     }
 
     private boolean mustVisit(ValueBlock block, boolean isCounted) {
-        return (column.hasSegmentValues() && topHits.isCompetitive(block.minimum(), block.maximum())) || (block.hasMissingValues() && topHits.isMissingValueCompetitive(block.start()))
+        return (column.hasSegmentValues() && topHits.isCompetitive(block.minimum(), block.maximum()))
+                || (block.hasMissingValues() && topHits.isMissingValueCompetitive(block.start()))
                 || (!isCounted && !counter.isLimitExceeded());
     }
 }

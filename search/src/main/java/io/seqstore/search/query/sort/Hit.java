@@ -18,7 +18,7 @@ public record Hit(
     public static Hit readFrom(WireReader reader) {
         @Nullable TypedValue[] values = new TypedValue[reader.readVarInt()];
         for (int index = 0; index < values.length; index++) {
-            values[index] = reader.readBoolean() ? TypedValue.readFrom(reader) : null;
+            values[index] = TypedValue.readOptional(reader);
         }
         return new Hit(reader.readVarInt(), reader.readVarInt(), Float.intBitsToFloat(reader.readInt()), values);
     }
@@ -26,10 +26,7 @@ public record Hit(
     public void writeTo(WireWriter writer) {
         writer.writeVarInt(sortValues.length);
         for (TypedValue value : sortValues) {
-            writer.writeBoolean(value != null);
-            if (value != null) {
-                value.writeTo(writer);
-            }
+            TypedValue.writeOptional(value, writer);
         }
         writer.writeVarInt(shardIndex).writeVarInt(document).writeInt(Float.floatToRawIntBits(score));
     }

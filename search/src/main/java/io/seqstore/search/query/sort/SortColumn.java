@@ -1,6 +1,5 @@
 package io.seqstore.search.query.sort;
 
-import java.util.Objects;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
@@ -15,6 +14,7 @@ import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.BytesRef;
@@ -36,12 +36,12 @@ public final class SortColumn {
     private final boolean isMapped;
     private final @Nullable TypedValue missingValue;
     private long missingRank;
-private boolean hasSegmentValues;
-private @Nullable TypedValue bottomValue;
-private long bottomRank;
+    private boolean hasSegmentValues;
+    private @Nullable TypedValue bottomValue;
+    private long bottomRank;
 
-/** Whether {@link #bottomRank} belongs to no value of the open segment other than {@link #bottomValue}. */
-private boolean isBottomRankExact;
+    /** Whether {@link #bottomRank} belongs to no value of the open segment other than {@link #bottomValue}. */
+    private boolean isBottomRankExact;
 
     public SortColumn(SortKey key, QueryContext context) {
         if (context.getView().getCatalog().getMapping().isHiddenByNesting(key.field())) {
@@ -83,31 +83,44 @@ private boolean isBottomRankExact;
     void openSegment(LeafReaderContext segment) throws IOException {
         column.openSegment(segment);
         missingRank = getRank(missingValue, 0);
-hasSegmentValues = column.hasValues();
-isBottomRankExact = false;
-}
+        hasSegmentValues = column.hasValues();
+        isBottomRankExact = false;
+    }
 
-boolean isBinary() { return type.isBinary(); }
+    boolean isBinary() {
+        return type.isBinary();
+    }
 
-boolean hasSegmentValues() { return hasSegmentValues; }
+    boolean hasSegmentValues() {
+        return hasSegmentValues;
+    }
 
-/** Timestamps mostly ascend, so the best documents of a descending sort come last. */
-boolean isVisitedInReverse() { return key.descending() && hasSegmentValues && !type.isBinary(); }
+    /** Timestamps mostly ascend, so the best documents of a descending sort come last. */
+    boolean isVisitedInReverse() {
+        return key.descending() && hasSegmentValues && !type.isBinary();
+    }
 
-/** Sets this key's value in the last hit so far. */
-void setBottom(@Nullable TypedValue value) throws IOException {
- if (isBottomRankExact && Objects.equals(value, bottomValue)) { return; }
- bottomValue = value;
- bottomRank = getRank(value, Long.MIN_VALUE);
- isBottomRankExact = value != null && bottomRank != Long.MIN_VALUE
-   && (!type.isBinary() || (bottomRank < column.getOrdinalCount() - 1 && column.lookUpOrdinal(bottomRank).equals(value.bytes())));
-}
+    /** Sets this key's value in the last hit so far. */
+    void setBottom(@Nullable TypedValue value) throws IOException {
+        if (isBottomRankExact && Objects.equals(value, bottomValue)) {
+            return;
+        }
+        bottomValue = value;
+        bottomRank = getRank(value, Long.MIN_VALUE);
+        isBottomRankExact = value != null
+                && bottomRank != Long.MIN_VALUE
+                && (!type.isBinary()
+                        || (bottomRank < column.getOrdinalCount() - 1
+                                && column.lookUpOrdinal(bottomRank).equals(value.bytes())));
+    }
 
-/** Returns 1 if a document of the last batch follows the bottom value, 0 if it equals it, and -1 if it may precede it. */
-int compareToBottom(int position) {
- if (!hasValue[position]) { return bottomValue == null && missingValue == null ? 0 : -1; }
- return isBottomRankExact ? Long.compare(ranks[position], bottomRank) * (key.descending() ? -1 : 1) : -1;
-}
+    /** Returns 1 if a document of the last batch follows the bottom value, 0 if it equals it, and -1 if it may precede it. */
+    int compareToBottom(int position) {
+        if (!hasValue[position]) {
+            return bottomValue == null && missingValue == null ? 0 : -1;
+        }
+        return isBottomRankExact ? Long.compare(ranks[position], bottomRank) * (key.descending() ? -1 : 1) : -1;
+    }
 
     /** Returns the bounds of the ranks of documents that have a value, if they are known. */
     @Nullable

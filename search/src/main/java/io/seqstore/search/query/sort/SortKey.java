@@ -68,9 +68,6 @@ public record SortKey(
     }
 
     int compareValues(@Nullable TypedValue left, @Nullable TypedValue right) {
-        if (left == null || right == null) {
-            return Boolean.compare(left == null, right == null) * (missingFirst ? -1 : 1);
-        }
-        return descending ? right.compareTo(left) : left.compareTo(right);
+        return TypedValue.compareOptional(left, right, descending, missingFirst);
     }
 }

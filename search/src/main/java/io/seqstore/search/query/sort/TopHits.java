@@ -7,7 +7,6 @@ import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The best hits of one shard so far, and the range of first-key ranks that can still join them. Not thread-safe. */
 public final class TopHits {
+    final BatchHits batchHits;
     final SortColumn[] columns;
     private final HitOrder order;
     private final int capacity;
@@ -26,7 +26,7 @@ public final class TopHits {
     private long reservedBytes;
     private @Nullable Hit after;
     private @Nullable Hit bottom;
-    private int documentBase;
+
     private long minimumRank;
     private long maximumRank;
 
@@ -42,8 +42,8 @@ public final class TopHits {
             List<JsonNode> searchAfter,
             @Nullable Hit after,
             @Nullable Hit bottom) {
-        this.columns =
-                order.keys().stream().map(key -> new SortColumn(key, context)).toArray(SortColumn[]::new);
+        this.batchHits = new BatchHits(order, shardIndex, context);
+        this.columns = batchHits.columns;
         this.order = order;
         this.capacity = capacity;
         this.shardIndex = shardIndex;
@@ -61,15 +61,14 @@ public final class TopHits {
     }
 
     void openSegment(LeafReaderContext segment) throws IOException {
-        documentBase = segment.docBase;
-        for (SortColumn column : columns) {
-            column.openSegment(segment);
-        }
+        batchHits.openSegment(segment);
         updateRankRange();
     }
 
     private void updateRankRange() throws IOException {
-for (int index = 0; bottom != null && index < columns.length; index++) { columns[index].setBottom(bottom.sortValues()[index]); }
+        for (int index = 0; bottom != null && index < columns.length; index++) {
+            columns[index].setBottom(bottom.sortValues()[index]);
+        }
         Hit lowest = columns[0].key.descending() ? bottom : after;
         Hit highest = columns[0].key.descending() ? after : bottom;
         minimumRank = lowest == null ? Long.MIN_VALUE : columns[0].getRank(lowest.sortValues()[0], Long.MIN_VALUE);
@@ -82,29 +81,33 @@ for (int index = 0; bottom != null && index < columns.length; index++) { columns
     }
 
     /** Returns whether a document of the open segment without a first-key value can be collected, from {@code start} on. */
-boolean isMissingValueCompetitive(int start) {
- boolean losesTie = columns.length == 1 && bottom != null && bottom.sortValues()[0] == null && losesTie(start, bottom);
- return !losesTie && isCompetitive(columns[0].getMissingRank(), columns[0].getMissingRank());
-}
+    boolean isMissingValueCompetitive(int start) {
+        boolean losesTie =
+                columns.length == 1 && bottom != null && bottom.sortValues()[0] == null && losesTie(start, bottom);
+        return !losesTie && isCompetitive(columns[0].getMissingRank(), columns[0].getMissingRank());
+    }
 
-/** Among equal keywords, the second key decides. */
-boolean isVisitedInReverse() { return columns[columns[0].isBinary() && columns.length > 1 ? 1 : 0].isVisitedInReverse(); }
+    private boolean losesTie(int document, Hit other) {
+        return shardIndex == other.shardIndex()
+                ? batchHits.documentBase + document > other.document()
+                : shardIndex > other.shardIndex();
+    }
 
-private boolean losesTie(int document, Hit other) {
- return shardIndex == other.shardIndex() ? documentBase + document > other.document() : shardIndex > other.shardIndex();
-}
+    /** Decides by ranks where it can, because a field with few values has many ties. */
+    private boolean canPrecedeBottom(DocumentBatch batch, int position) {
+        if (bottom == null) {
+            return true;
+        }
+        for (SortColumn column : columns) {
+            int comparison = column.compareToBottom(position);
+            if (comparison != 0) {
+                return comparison < 0;
+            }
+        }
+        return !losesTie(batch.documents[position], bottom);
+    }
 
-/** Decides by ranks where it can, because a field with few values has many ties. */
-private boolean canPrecedeBottom(DocumentBatch batch, int position) {
- if (bottom == null) { return true; }
- for (SortColumn column : columns) {
-  int comparison = column.compareToBottom(position);
-  if (comparison != 0) { return comparison < 0; }
- }
- return !losesTie(batch.documents[position], bottom);
-}
-
-/** Returns the score that later documents need, if the first key is the descending score, or else 0. */
+    /** Returns the score that later documents need, if the first key is the descending score, or else 0. */
     float getMinimumScore() {
         if (bottom == null || !columns[0].key.isScore() || !columns[0].key.descending()) {
             return 0;
@@ -122,28 +125,20 @@ private boolean canPrecedeBottom(DocumentBatch batch, int position) {
         } else {
             first.readRanks(batch);
         }
-        boolean reversed = isVisitedInReverse();
+        boolean reversed = batchHits.isVisitedInReverse();
         boolean hasCandidate = false;
         for (int index = 0; index < batch.count; index++) {
             int position = reversed ? batch.count - 1 - index : index;
             if (isCompetitive(first.ranks[position], first.ranks[position])) {
-                for (int keyIndex = 1; !hasCandidate && keyIndex < columns.length; keyIndex++) {
-                    columns[keyIndex].readRanks(batch);
+                if (!hasCandidate) {
+                    batchHits.readRanks(batch, 1);
                 }
                 hasCandidate = true;
-                if (canPrecedeBottom(batch, position)) { offerHit(createHit(batch, position, scores == null ? Float.NaN : scores[position])); }
+                if (canPrecedeBottom(batch, position)) {
+                    offerHit(batchHits.createHit(batch, position, scores == null ? Float.NaN : scores[position]));
+                }
             }
         }
-    }
-
-    private Hit createHit(DocumentBatch batch, int position, float score) throws IOException {
-        @Nullable TypedValue[] values = new TypedValue[columns.length];
-        for (int index = 0; index < values.length; index++) {
-            values[index] = columns[index].key.isScore()
-                    ? TypedValue.ofDouble(ValueType.FLOAT, score)
-                    : columns[index].getValue(position);
-        }
-        return new Hit(shardIndex, documentBase + batch.documents[position], score, values);
     }
 
     private void offerHit(Hit hit) throws IOException {

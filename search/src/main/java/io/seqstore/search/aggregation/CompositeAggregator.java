@@ -1,0 +1,168 @@
+package io.seqstore.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the lowest {@code size} keys. The highest kept key only decreases, so an evicted key never returns and counts are exact. */
+final class CompositeAggregator extends BucketAggregator {
+    private final CompositeAggregation aggregation;
+    private final List<SourceReader> readers = new ArrayList<>();
+    private final NavigableMap<List<@Nullable TypedValue>, Integer> bucketsByKey;
+    private final List<@Nullable TypedValue> afterKey = new ArrayList<>();
+    private final List<@Nullable TypedValue> currentKey = new ArrayList<>();
+    private int bucketCount;
+    private int stepCount;
+
+    CompositeAggregator(CompositeAggregation aggregation, AggregationContext context) throws IOException {
+        super(aggregation.children(), context, true);
+        this.aggregation = aggregation;
+        this.bucketsByKey = aggregation.createKeyMap();
+        JsonNode after = aggregation.after();
+        for (CompositeSource source : aggregation.sources()) {
+            context.reserveBytes(12L * DocumentBatch.CAPACITY);
+            ValueSource values = source.resolveValues(context);
+            readers.add(new SourceReader(source, values));
+            currentKey.add(null);
+            if (after != null) {
+                afterKey.add(source.parseValue(after.get(source.name()), values));
+            }
+        }
+    }
+
+    @Override
+    void openSegment(LeafReaderContext segment) throws IOException {
+        for (SourceReader reader : readers) {
+            reader.openSegment(segment);
+        }
+    }
+
+    @Override
+    void assignKeys(DocumentBatch batch) throws IOException {
+        for (SourceReader reader : readers) {
+            reader.valueCount = reader.column.readValues(batch);
+            reader.nextIndex = 0;
+        }
+        for (int position = 0; position < batch.count; position++) {
+            for (SourceReader reader : readers) {
+                reader.readDocument(position);
+            }
+            addCombinations(batch, position, 0);
+        }
+    }
+
+    /** Adds the document under each key that starts with the first {@code length} elements of {@link #currentKey}. */
+    private void addCombinations(DocumentBatch batch, int position, int length) throws IOException {
+        if (++stepCount % DocumentBatch.CAPACITY == 0) {
+            context.getShard().getTask().checkActive();
+        }
+        int afterComparison = afterKey.isEmpty() ? 1 : aggregation.compareKeys(currentKey, afterKey, length);
+        if (afterComparison < 0
+                || (bucketsByKey.size() == aggregation.size()
+                        && aggregation.compareKeys(currentKey, bucketsByKey.lastKey(), length) > 0)) {
+            return;
+        }
+        if (length < readers.size()) {
+            List<@Nullable TypedValue> values = readers.get(length).documentKeys;
+            for (int index = 0; index < values.size(); index++) {
+                currentKey.set(length, values.get(index));
+                addCombinations(batch, position, length + 1);
+            }
+        } else if (afterComparison > 0) {
+            addDocument(batch, position, getOrCreateBucket());
+        }
+    }
+
+    private int getOrCreateBucket() {
+        Integer bucket = bucketsByKey.get(currentKey);
+        if (bucket != null) {
+            return bucket;
+        }
+        bucketsByKey.put(new ArrayList<>(currentKey), bucketCount);
+        if (bucketsByKey.size() > aggregation.size()) {
+            context.reserveBytes(-estimateKeyBytes(bucketsByKey.pollLastEntry().getKey()));
+        }
+        context.reserveBytes(estimateKeyBytes(currentKey));
+        return bucketCount++;
+    }
+
+    private static long estimateKeyBytes(List<@Nullable TypedValue> key) {
+        return 96
+                + key.stream()
+                        .mapToLong(value -> value == null ? 0 : 64L + value.bytes().length)
+                        .sum();
+    }
+
+    @Override
+    public AggregationResult buildResult(int parentBucket) throws IOException {
+        CompositeAggregation.Result result = aggregation.new Result();
+        for (Map.Entry<List<@Nullable TypedValue>, Integer> entry : bucketsByKey.entrySet()) {
+            result.buckets.put(entry.getKey(), buildBucket(parentBucket, entry.getValue()));
+        }
+        return result;
+    }
+
+    private final class SourceReader {
+        final Column column;
+        final List<@Nullable TypedValue> documentKeys = new ArrayList<>();
+        int valueCount;
+        int nextIndex;
+        private final CompositeSource source;
+        private final ValueType type;
+        private @Nullable TypedValue[] termsByOrdinal = new TypedValue[0];
+        private long termBytes;
+
+        SourceReader(CompositeSource source, ValueSource values) {
+            this.source = source;
+            this.type = values.getType();
+            this.column = new Column(values);
+        }
+
+        void openSegment(LeafReaderContext segment) throws IOException {
+            column.openSegment(segment);
+            reserveTermBytes((long) Long.BYTES * column.getOrdinalCount() - termBytes);
+            termsByOrdinal = new TypedValue[column.getOrdinalCount()];
+        }
+
+        /** Fills {@link #documentKeys} without duplicates. */
+        void readDocument(int position) throws IOException {
+            documentKeys.clear();
+            while (nextIndex < valueCount && column.positions[nextIndex] == position) {
+                long value = column.values[nextIndex++];
+                TypedValue key = type.isBinary() ? lookUpTerm((int) value) : source.toKey(type, value);
+                if (documentKeys.isEmpty() || !key.equals(documentKeys.getLast())) {
+                    documentKeys.add(key);
+                }
+            }
+            if (documentKeys.isEmpty() && source.includesMissing()) {
+                documentKeys.add(null);
+            }
+        }
+
+        private TypedValue lookUpTerm(int ordinal) throws IOException {
+            TypedValue term = termsByOrdinal[ordinal];
+            if (term == null) {
+                term = TypedValue.ofBytes(type, BytesRef.deepCopyOf(column.lookUpOrdinal(ordinal)));
+                reserveTermBytes(80L + term.bytes().length);
+                termsByOrdinal[ordinal] = term;
+            }
+            return term;
+        }
+
+        private void reserveTermBytes(long byteCount) {
+            context.reserveBytes(byteCount);
+            termBytes += byteCount;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.seqstore.search.aggregation;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.fetch.FetchOptions;
+import io.seqstore.search.fetch.HitRenderer;
+import io.seqstore.search.fetch.RawJson;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.BatchHits;
+import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.query.sort.HitOrder;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.util.BytesRef;
+
+/** The {@code top_hits} aggregation, sorted by fields. Each shard renders the hits of the buckets that it returns. */
+record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetchOptions) implements Aggregation {
+    private static final int MAX_WINDOW_SIZE = 100;
+    private static final byte[] NOT_RENDERED = new byte[0];
+
+    static TopHitsAggregation parse(JsonFields fields) {
+        fields.rejectKeys(List.of("highlight"));
+        TopHitsAggregation aggregation = new TopHitsAggregation(
+                fields.getInt("from", 0, 0),
+                fields.getInt("size", 3, 1),
+                HitOrder.parse(fields.getNode("sort")),
+                FetchOptions.parse(fields));
+        if (aggregation.order.usesScores()) {
+            throw JsonFields.createError("[top_hits] requires a [sort] without [_score]");
+        }
+        if ((long) aggregation.from + aggregation.size > MAX_WINDOW_SIZE) {
+            throw StoreException.ofIllegalArgument("[from] of [" + aggregation.from + "] plus [size] of ["
+                    + aggregation.size + "] in [top_hits] exceeds the limit of [" + MAX_WINDOW_SIZE + "]");
+        }
+        return aggregation;
+    }
+
+    @Override
+    public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
+        context.reserveBytes(20L
+                * DocumentBatch.CAPACITY
+                * (2L * order.keys().size() + fetchOptions.docValueFields().size()));
+        BatchHits batchHits = new BatchHits(order, context.shardIndex, context.getShard());
+        HitRenderer renderer =
+                new HitRenderer(fetchOptions, _ -> MatchAllDocsQuery.INSTANCE, order, context.getShard());
+        BucketStates<Result> results = new BucketStates<>(context, 128, Result::new);
+        return new Aggregator() {
+            @Override
+            public void startSegment(LeafReaderContext segment) throws IOException {
+                batchHits.openSegment(segment);
+            }
+
+            @Override
+            public void collectBatch(DocumentBatch batch) throws IOException {
+                batchHits.readRanks(batch, 0);
+                boolean reversed = batchHits.isVisitedInReverse();
+                for (int index = 0; index < batch.count; index++) {
+                    int position = reversed ? batch.count - 1 - index : index;
+                    Result result = results.getOrCreate(batch.buckets[position]);
+                    result.totalHits++;
+                    context.reserveBytes(
+                            result.offerHit(batchHits.createHit(batch, position, Float.NaN), NOT_RENDERED));
+                }
+            }
+
+            @Override
+            public AggregationResult buildResult(int parentBucket) throws IOException {
+                Result result = results.getOrEmpty(parentBucket);
+                renderer.renderHits(List.copyOf(result.hits.keySet()), context.documentLoader, result.hits::put);
+                return result;
+            }
+        };
+    }
+
+    @Override
+    public AggregationResult createResult() {
+        return new Result();
+    }
+
+    private final class Result implements AggregationResult {
+        final NavigableMap<Hit, byte[]> hits = new TreeMap<>(order);
+        long totalHits;
+
+        /** Returns the growth in heap bytes. */
+        long offerHit(Hit hit, byte[] json) {
+            if (hits.size() < from + size) {
+                hits.put(hit, json);
+                return hit.estimateHeapBytes() + json.length;
+            }
+            if (order.compare(hit, hits.lastKey()) > 0) {
+                return 0;
+            }
+            hits.put(hit, json);
+            return Math.max(0, json.length - hits.pollLastEntry().getValue().length);
+        }
+
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeVarLong(totalHits).writeVarInt(hits.size());
+            hits.forEach((hit, json) -> {
+                hit.writeTo(writer);
+                writer.writeByteArray(json);
+            });
+        }
+
+        @Override
+        public void mergeFrom(WireReader reader, SearchTask task) {
+            totalHits += reader.readVarLong();
+            for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+                task.reserveBytes(offerHit(Hit.readFrom(reader), reader.readByteArray()));
+            }
+        }
+
+        @Override
+        public String getTypeName() {
+            return "top_hits";
+        }
+
+        @Override
+        public void renderFields(RenderContext context) throws IOException {
+            JsonGenerator generator = context.generator;
+            generator.writeObjectFieldStart("hits");
+            generator.writeObjectFieldStart("total");
+            generator.writeNumberField("value", totalHits);
+            generator.writeStringField("relation", "eq");
+            generator.writeEndObject();
+            generator.writeNullField("max_score");
+            generator.writeArrayFieldStart("hits");
+            for (byte[] json : hits.values().stream().skip(from).toList()) {
+                RawJson.writeValue(generator, new BytesRef(json));
+            }
+            generator.writeEndArray();
+            generator.writeEndObject();
+        }
+    }
+}

@@ -69,8 +69,10 @@ public final class ShardRuntime implements Closeable {
                 position -> loops.notifyHosts(host -> host.onLogDurable(position)),
                 failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),
                 (shardId, failure) -> loops.getLoop(shardId).notifyHost(host -> host.failCopy(shardId, failure)));
+        DiskWaitEstimator diskWaitEstimator = DiskWaitEstimator.createForThisProcess();
         storageThreads.setSyncListener(durationNanos -> {
-            loops.notifyHosts(host -> host.onLogSynced(TimeUnit.NANOSECONDS.toMillis(durationNanos)));
+            long waitMillis = diskWaitEstimator.estimateWaitMillis(durationNanos);
+            loops.notifyHosts(host -> host.onLogSynced(waitMillis));
             syncListener.accept(durationNanos);
         });
         fileExecutor = Executors.newScheduledThreadPool(

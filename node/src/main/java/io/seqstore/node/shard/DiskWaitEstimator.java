@@ -21,8 +21,9 @@ final class DiskWaitEstimator {
 
     static DiskWaitEstimator createForThisProcess() {
         List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
-        return new DiskWaitEstimator(
-                () -> collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum());
+        return new DiskWaitEstimator(() -> collectors.stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum());
     }
 
     /** Call it after every commit. All pauses since the previous call are assumed to have delayed this commit. */

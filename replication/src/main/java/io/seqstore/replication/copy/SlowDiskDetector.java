@@ -1,11 +1,12 @@
 package io.seqstore.replication.copy;
 
+import io.seqstore.replication.message.SyncTimes;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Compares nodes by the time that they recently spent in slow fsyncs of their WAL. Unlike replication lag, that time
- * includes no queueing, so it distinguishes a slow disk from load. See journal/140-slow-copies.md.
+ * Compares nodes by the duration of their WAL's fsyncs. Unlike replication lag, it includes no queueing of writes, so it
+ * distinguishes a slow disk from load. See journal/140-slow-copies.md.
  */
 public final class SlowDiskDetector {
     /** A single fsync is an outlier however long it takes, so it counts for at most half of the deadline. */
@@ -16,14 +17,12 @@ public final class SlowDiskDetector {
     /** Each millisecond without a slow fsync cancels this many milliseconds of them. */
     private static final int DECAY_FACTOR = 2;
 
-    /** Disks that are within this ratio of each other are slow together, which no removal would improve. */
-    private static final int MIN_SLOWDOWN_RATIO = 4;
+    /** Disks that load saturates together stay within this ratio of each other. */
+    private static final int MIN_SLOWDOWN_RATIO = 8;
 
     private final String localNodeName;
-
-    /** Holds only positive values. */
-    private final Map<String, Integer> slowSyncMillisByNode = new HashMap<>();
-
+    private final Map<String, SyncTimes> timesByNode = new HashMap<>();
+    private double meanMillis;
     private long lastSyncMillis;
 
     SlowDiskDetector(String localNodeName) {
@@ -31,29 +30,31 @@ public final class SlowDiskDetector {
     }
 
     public void recordLocalSync(long durationMillis, long nowMillis) {
+        long elapsedMillis = nowMillis - lastSyncMillis;
+        lastSyncMillis = nowMillis;
+        double weight = Math.min(1, (double) elapsedMillis / Timeouts.SLOW_DISK_MILLIS);
+        meanMillis += weight * ((double) durationMillis - meanMillis);
         long changeMillis = durationMillis > Timeouts.LAG_MILLIS
                 ? Math.min(durationMillis, MAX_MILLIS_PER_SYNC)
-                : -DECAY_FACTOR * (nowMillis - lastSyncMillis);
-        lastSyncMillis = nowMillis;
-        setSlowSyncMillis(
-                localNodeName, Math.clamp(getSlowSyncMillis(localNodeName) + changeMillis, 0, MAX_SLOW_SYNC_MILLIS));
+                : -DECAY_FACTOR * elapsedMillis;
+        int slowMillis = Math.clamp(getSyncTimes(localNodeName).slowMillis() + changeMillis, 0, MAX_SLOW_SYNC_MILLIS);
+        setSyncTimes(localNodeName, new SyncTimes(slowMillis, (int) meanMillis));
     }
 
-    public int getSlowSyncMillis(String nodeName) {
-        return slowSyncMillisByNode.getOrDefault(nodeName, 0);
+    public SyncTimes getSyncTimes(String nodeName) {
+        return timesByNode.getOrDefault(nodeName, SyncTimes.NONE);
     }
 
-    public void setSlowSyncMillis(String nodeName, int slowSyncMillis) {
-        if (slowSyncMillis > 0) {
-            slowSyncMillisByNode.put(nodeName, slowSyncMillis);
-        } else {
-            slowSyncMillisByNode.remove(nodeName);
-        }
+    public void setSyncTimes(String nodeName, SyncTimes times) {
+        timesByNode.put(nodeName, times);
     }
 
-    /** Returns for how long the disk of {@code nodeName} has been slow, or 0 if that of the reference node was too. */
+    /** Returns for how long the disk of {@code nodeName} has been slow, or 0 unless the reference is much faster. */
     public int getSlowDiskMillis(String nodeName, String referenceNodeName) {
-        int slowSyncMillis = getSlowSyncMillis(nodeName);
-        return slowSyncMillis > MIN_SLOWDOWN_RATIO * getSlowSyncMillis(referenceNodeName) ? slowSyncMillis : 0;
+        SyncTimes times = getSyncTimes(nodeName);
+        return times.meanMillis()
+                        > MIN_SLOWDOWN_RATIO * getSyncTimes(referenceNodeName).meanMillis()
+                ? times.slowMillis()
+                : 0;
     }
 }

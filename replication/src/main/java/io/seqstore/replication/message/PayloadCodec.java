@@ -77,7 +77,7 @@ final class PayloadCodec {
                         RangeSet.readFrom(reader),
                         reader.readSignedVarLong(),
                         reader.readVarInt(),
-                        reader.readVarInt());
+                        new SyncTimes(reader.readVarInt(), reader.readVarInt()));
             case 34 -> new GapReport(reader.readVarLong(), RangeSet.readFrom(reader), reader.readSignedVarLong());
             case 35 -> new TermConfirmed(reader.readVarLong());
             case 36 -> new BarrierRequest(reader.readVarLong(), reader.readList(WireReader::readVarLong));
@@ -137,7 +137,8 @@ final class PayloadCodec {
                 acknowledgment.durableRanges().writeTo(writer.writeByte(33));
                 writer.writeSignedVarLong(acknowledgment.persistedGlobalCheckpoint())
                         .writeVarInt(acknowledgment.windowBytes())
-                        .writeVarInt(acknowledgment.slowSyncMillis());
+                        .writeVarInt(acknowledgment.syncTimes().slowMillis())
+                        .writeVarInt(acknowledgment.syncTimes().meanMillis());
             }
             case GapReport report -> {
                 report.confirmedRanges().writeTo(writer.writeByte(34).writeVarLong(report.probeId()));

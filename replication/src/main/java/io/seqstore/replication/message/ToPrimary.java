@@ -20,12 +20,8 @@ public sealed interface ToPrimary extends Payload {
             int windowBytes)
             implements ToPrimary {}
 
-    /**
-     * Lists slots that are confirmed in this term and fsynced. It includes all up to the local checkpoint.
-     *
-     * @param slowSyncMillis the time that the node recently spent in slow fsyncs
-     */
-    record Acknowledgment(RangeSet durableRanges, long persistedGlobalCheckpoint, int windowBytes, int slowSyncMillis)
+    /** Lists slots that are confirmed in this term and fsynced. It includes all up to the local checkpoint. */
+    record Acknowledgment(RangeSet durableRanges, long persistedGlobalCheckpoint, int windowBytes, SyncTimes syncTimes)
             implements ToPrimary {}
 
     /** Answers a probe with every slot confirmed in this term, fsynced or not. The rest are gaps. */

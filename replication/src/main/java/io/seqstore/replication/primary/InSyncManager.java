@@ -100,7 +100,7 @@ final class InSyncManager {
         if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
             peer.endSession(copy.getNowMillis());
         } else if (!peer.isRequired() && session.isCaughtUp() && !stillSlow) {
-            health.resetCheckpointProgress();
+            health.resetCheckpointProgress(copy.getNowMillis());
             peer.membership = Peer.Membership.ADMITTING;
             peer.admissionSeqNo = log.getMaxSeqNo();
             FaultPoints.hit("catch_up.admission_started");

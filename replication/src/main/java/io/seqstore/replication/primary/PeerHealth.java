@@ -9,6 +9,7 @@ final class PeerHealth {
     private ProgressMonitor checkpointProgress = new ProgressMonitor();
     private long firstLagMillis = -1;
     private long lastLagMillis;
+    private long admissionMillis;
     private long lastMessageMillis;
     private long unresponsiveUntilMillis;
     private boolean disconnected;
@@ -33,8 +34,9 @@ final class PeerHealth {
         failure = reason;
     }
 
-    void setSlowDiskMillis(int slowDiskMillis) {
-        checkpointProgress.setSlowDiskMillis(slowDiskMillis);
+    /** The large commits of a catch-up are slow on any disk, so only the time since the admission counts. */
+    void setSlowDiskMillis(int slowDiskMillis, long nowMillis) {
+        checkpointProgress.setSlowDiskMillis((int) Math.min(slowDiskMillis, nowMillis - admissionMillis));
     }
 
     void addSample(long checkpoint, long expectedCheckpoint, long round, long expectedRound, long nowMillis) {
@@ -60,7 +62,8 @@ final class PeerHealth {
     }
 
     /** Forgets the lag of the catch-up, which must not count against the admitted copy. */
-    void resetCheckpointProgress() {
+    void resetCheckpointProgress(long nowMillis) {
+        admissionMillis = nowMillis;
         checkpointProgress = new ProgressMonitor();
     }
 

@@ -172,7 +172,8 @@ final class PeerSession implements HistoryStream.Target {
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
         long checkpoint = stream == null ? -2 : durableSlots.getCheckpoint();
         health.setSlowDiskMillis(
-                copy.getHost().getSlowDiskDetector().getSlowDiskMillis(peer.identity.nodeName(), copy.getNodeName()));
+                copy.getHost().getSlowDiskDetector().getSlowDiskMillis(peer.identity.nodeName(), copy.getNodeName()),
+                nowMillis);
         health.addSample(
                 checkpoint,
                 peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint,
@@ -305,9 +306,7 @@ final class PeerSession implements HistoryStream.Target {
         acknowledgment.durableRanges().forEachRange(durableSlots::addRange);
         peer.retainedSeqNo = Math.max(peer.retainedSeqNo, acknowledgment.persistedGlobalCheckpoint());
         windowBytes = acknowledgment.windowBytes();
-        copy.getHost()
-                .getSlowDiskDetector()
-                .setSlowSyncMillis(peer.identity.nodeName(), acknowledgment.slowSyncMillis());
+        copy.getHost().getSlowDiskDetector().setSyncTimes(peer.identity.nodeName(), acknowledgment.syncTimes());
         if (durableSlots.getCheckpoint() > previousCheckpoint) {
             quietSinceMillis = copy.getNowMillis();
         }

@@ -4,6 +4,7 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.message.SyncTimes;
 import org.jspecify.annotations.Nullable;
 
 /** Judges in-sync copies by the metadata and by the primary's own observations. */
@@ -41,10 +42,8 @@ final class RemovalPolicy {
         } else if (health.isDisconnected()) {
             return new Cause("the connection closed", false);
         } else if (health.isOverdue()) {
-            int slowSyncMillis = copy.getHost().getSlowDiskDetector().getSlowSyncMillis(node.name());
-            return new Cause(
-                    "too slow, with stallMillis=" + health.getStallMillis() + " and slowSyncMillis=" + slowSyncMillis,
-                    false);
+            SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(node.name());
+            return new Cause("too slow, with stallMillis=" + health.getStallMillis() + " and " + syncTimes, false);
         }
         return null;
     }

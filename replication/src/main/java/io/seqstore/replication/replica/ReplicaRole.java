@@ -8,6 +8,7 @@ import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.log.HistoryConflictException;
 import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.SyncTimes;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.message.WitnessPayload;
@@ -258,10 +259,9 @@ public final class ReplicaRole implements Role {
                 || (persistedCheckpoint > current.acknowledgedPersistedCheckpoint && !log.hasPendingSync())) {
             newSlots.forEachRange(current.acknowledgedSlots::addRange);
             current.acknowledgedPersistedCheckpoint = persistedCheckpoint;
-            int slowSyncMillis = copy.getHost().getSlowDiskDetector().getSlowSyncMillis(copy.getNodeName());
+            SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(copy.getNodeName());
             sendToPrimary(
-                    current,
-                    new ToPrimary.Acknowledgment(newSlots, persistedCheckpoint, getWindowBytes(), slowSyncMillis));
+                    current, new ToPrimary.Acknowledgment(newSlots, persistedCheckpoint, getWindowBytes(), syncTimes));
         }
     }
 

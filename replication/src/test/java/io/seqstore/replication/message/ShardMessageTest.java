@@ -75,7 +75,7 @@ class ShardMessageTest {
                 new ToReplica.SnapshotOffer(bytes, first, count, "reason"),
                 new ToReplica.SnapshotChunk(first, bytes),
                 new ToPrimary.Report(first, second, checkpoint, floor, ranges, count),
-                new ToPrimary.Acknowledgment(ranges, checkpoint, count, count / 2),
+                new ToPrimary.Acknowledgment(ranges, checkpoint, count, new SyncTimes(count / 2, count / 3)),
                 new ToPrimary.GapReport(first, ranges, floor),
                 new ToPrimary.TermConfirmed(first),
                 new ToPrimary.BarrierRequest(first, List.of(second, first)),

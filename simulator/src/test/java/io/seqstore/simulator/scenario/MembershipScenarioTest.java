@@ -112,10 +112,12 @@ class MembershipScenarioTest extends Scenario {
     @Test
     void disksThatAreSlowTogetherRemoveNoCopy() {
         long inSyncVersion = getShard().inSyncVersion();
-        primary.setSyncMillis(200);
         replicaA.setSyncMillis(450);
-        replicaB.setSyncMillis(200);
-        writeContinuously(10_000);
+        for (int otherSyncMillis : new int[] {200, 100}) {
+            primary.setSyncMillis(otherSyncMillis);
+            replicaB.setSyncMillis(otherSyncMillis);
+            writeContinuously(10_000);
+        }
         assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
     }
 

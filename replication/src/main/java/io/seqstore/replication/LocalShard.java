@@ -294,7 +294,7 @@ final class LocalShard implements CopyExecutor {
                 && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
         boolean reported = reportedInSyncVersion == current.inSyncVersion() && reportedUsable == usable;
         if (reported
-                || (isAbsent() && mayCreateFiles(current))
+                || ((isAbsent() || state instanceof Obsolete) && mayCreateFiles(current))
                 || (current.primaryNode() != null && !awaitingRemoval)) {
             return;
         }

@@ -109,18 +109,10 @@ final class LivenessCheck {
         return cluster.getNetwork().getShardMessageCount() == messageCount;
     }
 
-    /** Acts as the operator: forces a promotion if every in-sync disk is gone, or else restarts the failed copies. */
+    /** Acts as the operator: restarts the failed copies, and forces a promotion if every in-sync disk is gone. */
     private void repairShardWithoutPrimary(ShardId shardId) {
         ShardMetadata shard = cluster.getShard(shardId);
         if (shard.primaryTerm() == 0 || cluster.getController().getMetadata().hasStartedPrimary(shard)) {
-            return;
-        }
-        if (!cluster.getChecker().hasSurvivingCopy(shard)) {
-            cluster.getController()
-                    .commitCommand(new Command.PromoteStaleCopy(
-                            shardId,
-                            shard.historyId(),
-                            scheduler.drawElement(cluster.getNodes()).getName()));
             return;
         }
         for (SimulatedNode node : cluster.getNodes()) {
@@ -129,6 +121,13 @@ final class LivenessCheck {
                 node.killProcess();
                 node.startProcess();
             }
+        }
+        if (!cluster.getChecker().hasSurvivingCopy(shard)) {
+            cluster.getController()
+                    .commitCommand(new Command.PromoteStaleCopy(
+                            shardId,
+                            shard.historyId(),
+                            scheduler.drawElement(cluster.getNodes()).getName()));
         }
     }
 }

@@ -1,8 +1,6 @@
 package io.seqstore.simulator;
 
 import io.seqstore.common.ShardId;
-import io.seqstore.common.metadata.IndexSettings;
-import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
@@ -15,10 +13,21 @@ import io.seqstore.simulator.cluster.SimulatedNetwork;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Injects and later undoes faults. Each seed enables only some kinds, so that rare combinations of a few occur often. */
 final class RandomFaults {
+    /** Kinds that act on the same part of the protocol: fencing, assignment, catch-up and durability. */
+    private static final List<List<Kind>> RELATED_KINDS = List.of(
+            List.of(Kind.STALE_METADATA, Kind.ISOLATION, Kind.STALLED_LINK, Kind.PAUSE),
+            List.of(Kind.REPLICA_COUNT_CHANGE, Kind.STALLED_CONTROLLER_LINK, Kind.STALE_METADATA, Kind.RELOCATION),
+            List.of(Kind.CLOSED_CONNECTION, Kind.SLOW_TASKS, Kind.SLOW_DISK, Kind.CORRUPTION, Kind.POWER_LOSS),
+            List.of(
+                    Kind.OLD_DISK,
+                    Kind.POWER_LOSS_EVERYWHERE,
+                    Kind.CRASH_IN_FILE_OPERATION,
+                    Kind.FLIPPED_BYTE,
+                    Kind.DISK_ERROR));
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SimulatedController controller;
@@ -65,8 +74,11 @@ final class RandomFaults {
         maxFaultMillis = scheduler.drawElement(List.of(200, 1_000, 6_000));
         enabledKinds.add(
                 scheduler.drawElement(List.of(Kind.KILL, Kind.FALSE_SUSPICION, Kind.STALE_METADATA, Kind.HANDOFF)));
+        List<Kind> relatedKinds = scheduler.drawElement(RELATED_KINDS);
+        double relatedProbability = scheduler.drawElement(List.of(0.0, 0.8));
         for (int remaining = scheduler.getRandom().nextInt(2, 9); remaining > 0; remaining--) {
-            enabledKinds.add(scheduler.drawElement(List.of(Kind.values())));
+            enabledKinds.add(scheduler.drawElement(
+                    scheduler.drawBoolean(relatedProbability) ? relatedKinds : List.of(Kind.values())));
         }
     }
 
@@ -77,7 +89,7 @@ final class RandomFaults {
         cluster.getNetwork().unblockAllLinks();
         controller.setQuorum(true);
         controller.setBatchMillis(0);
-        setReplicaCount(cluster.getSpec().replicaCount());
+        cluster.setReplicaCount(cluster.getSpec().replicaCount());
         for (SimulatedNode node : cluster.getNodes()) {
             controller.commitCommand(new Command.SetDraining(node.getName(), false));
             node.repairDisk();
@@ -174,8 +186,8 @@ final class RandomFaults {
                 scheduleUndo(() -> controller.setQuorum(true));
             }
             case REPLICA_COUNT_CHANGE -> {
-                setReplicaCount(scheduler.getRandom().nextInt(4));
-                scheduleUndo(() -> setReplicaCount(cluster.getSpec().replicaCount()));
+                cluster.setReplicaCount(scheduler.getRandom().nextInt(4));
+                scheduleUndo(() -> cluster.setReplicaCount(cluster.getSpec().replicaCount()));
             }
             case STALLED_LINK ->
                 stallOneWay(
@@ -214,19 +226,6 @@ final class RandomFaults {
                 controller.submitCommand(
                         new Command.MoveCopy(shardId, name, drawNode().getName()));
         }
-    }
-
-    private void setReplicaCount(int replicaCount) {
-        MetadataChange change = new MetadataChange.UpdateSettings(
-                cluster.getShardIds().getFirst().indexId(),
-                Map.of(
-                        IndexSettings.NUMBER_OF_REPLICAS.key(),
-                        String.valueOf(replicaCount),
-                        IndexSettings.MIN_IN_SYNC_COPIES.key(),
-                        String.valueOf(
-                                Math.min(replicaCount + 1, cluster.getSpec().minInSyncCopies()))),
-                List.of());
-        controller.submitCommand(new Command.Transaction(scheduler.getRandom().nextLong(), List.of(change)));
     }
 
     private SimulatedNode drawNode() {

@@ -191,6 +191,7 @@ public final class ShardModel {
                     findStamped(seqNo));
         }
         committedCheckpoint = Math.max(committedCheckpoint, toSeqNo);
+        operations.values().forEach(this::checkBatchIsWhole);
     }
 
     /** Checks the pointer by which the search index and compaction find the version that a committed operation replaces. */
@@ -237,6 +238,23 @@ public final class ShardModel {
     /** Returns false if the item was settled before. A request from before a forced promotion has no guarantee. */
     private boolean settleItem(OperationRecord.ItemKey item) {
         return settledItems.add(item) || !requests.containsKey(item.requestId());
+    }
+
+    private void checkBatchIsWhole(OperationRecord operation) {
+        for (long seqNo : new long[] {operation.seqNo() - 1, operation.seqNo() + 1}) {
+            OperationRecord neighbor = findStamped(seqNo);
+            checkRule(
+                    neighbor == null
+                            || neighbor.term() != operation.term()
+                            || !neighbor.item()
+                                    .requestId()
+                                    .equals(operation.item().requestId())
+                            || seqNo <= inheritedCheckpoint
+                            || !isRolledBack(seqNo),
+                    "a batch was rolled back in part",
+                    operation,
+                    neighbor);
+        }
     }
 
     private boolean isRolledBack(long seqNo) {

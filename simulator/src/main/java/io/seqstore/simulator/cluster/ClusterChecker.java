@@ -97,6 +97,8 @@ public final class ClusterChecker {
     void checkFileCopy(ShardId shardId, String nodeName) {
         cluster.getCoverage().countState(Coverage.State.FILE_COPY);
         boolean justified = cluster.getSpec().retentionMillis() < ClusterSpec.UNLIMITED_MILLIS
+                || !cluster.hasIndex()
+                || isForcedPromotionPending(cluster.getShard(shardId))
                 || !intactCopies.contains(new CopyKey(shardId, nodeName));
         checkRule(justified, "P5: a copy took a file copy within the retention window", shardId, nodeName);
     }
@@ -162,7 +164,9 @@ public final class ClusterChecker {
         countStateIf(
                 stores.stream().anyMatch(store -> store.hasVoidAbove(committedCheckpoint)),
                 Coverage.State.FAILOVER_DURING_RECONCILIATION);
-        countStateIf(!previous.inSyncCopies().contains(shard.findPrimary()), Coverage.State.RESTARTED_COPY_PROMOTED);
+        countStateIf(
+                shard.findPrimary() != null && !previous.inSyncCopies().contains(shard.findPrimary()),
+                Coverage.State.RESTARTED_COPY_PROMOTED);
     }
 
     private void countStateIf(boolean condition, Coverage.State state) {

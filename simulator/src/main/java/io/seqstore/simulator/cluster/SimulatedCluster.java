@@ -3,6 +3,7 @@ package io.seqstore.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
@@ -120,6 +121,18 @@ public final class SimulatedCluster {
         return models.computeIfAbsent(
                 new HistoryKey(shardId, historyId),
                 _ -> new ShardModel(coverage, spec.gcDeletesMillis() < ClusterSpec.UNLIMITED_MILLIS));
+    }
+
+    public void setReplicaCount(int replicaCount) {
+        MetadataChange change = new MetadataChange.UpdateSettings(
+                shardIds.getFirst().indexId(),
+                Map.of(
+                        IndexSettings.NUMBER_OF_REPLICAS.key(),
+                        String.valueOf(replicaCount),
+                        IndexSettings.MIN_IN_SYNC_COPIES.key(),
+                        String.valueOf(Math.min(replicaCount + 1, spec.minInSyncCopies()))),
+                List.of());
+        controller.submitCommand(new Command.Transaction(scheduler.getRandom().nextLong(), List.of(change)));
     }
 
     public boolean hasIndex() {

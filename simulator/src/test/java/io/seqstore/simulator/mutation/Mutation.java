@@ -75,7 +75,64 @@ enum Mutation {
     ACKNOWLEDGE_DUPLICATE_BEFORE_FSYNC("log/CopyLog", "if (hasPendingSync())", "if (false)"),
     FORGET_EARLIER_ACKNOWLEDGMENTS(
             "primary/WritePipeline", "highestAcknowledgedSeqNo = log.getMaxSeqNo();", "highestAcknowledgedSeqNo = -1;"),
-    NO_PREDECESSOR_REPAIR("log/PredecessorRepair", "return changed ?", "return false ?");
+    NO_PREDECESSOR_REPAIR("log/PredecessorRepair", "return changed ?", "return false ?"),
+    ACCEPT_MESSAGE_OF_OTHER_INCARNATION(
+            "LocalShard", "message.replicaIncarnation() != host.getConfig().incarnation()", "false"),
+    ACCEPT_ANSWER_OF_OTHER_SESSION("primary/PrimaryRole", "&& peer.session.getId() == sessionId", ""),
+    JOIN_SESSION_OF_OTHER_COPY(
+            "replica/ReplicaRole",
+            "&& request.copyId() == copy.getCopyId()",
+            "",
+            "AssignmentScenarioTest#lateAcknowledgmentOfAReplacedCopyDoesNotAdmitItsSuccessor"),
+    NO_RETENTION_FOR_RETIRING_COPY(
+            "primary/ReplicationGroup",
+            "&& nowMillis - assigned.outOfSyncSinceMillis()",
+            "&& !assigned.retiring() && nowMillis - assigned.outOfSyncSinceMillis()",
+            "AssignmentScenarioTest#copyReplaysAfterItsRetirementIsCancelled"),
+    KEEP_SESSION_AFTER_FILE_COPY(
+            "primary/PeerSession",
+            "close(); id = idAllocator.getAsLong();",
+            "close();",
+            "RetentionScenarioTest#replayAfterAFileCopyUsesANewSession"),
+    SEND_COMPACTED_RANGE("primary/HistoryStream", "fromSeqNo <= store.getUnreplayableSeqNo()", "false"),
+    DISCARD_REQUIRED_COPY("LocalShard", "&& newSession &&", "&&"),
+    FORGET_EVICTED_RETRY(
+            "primary/RetryGuard",
+            "? evictedAttemptNumber : 0",
+            "? 0 : 0",
+            "RetryScenarioTest#delayedAttemptIsRejectedAfterTheRecordOfItsRetryIsEvicted"),
+    EXECUTE_EXPIRED_REQUEST(
+            "primary/VersionResolver",
+            "<= log.getStore().getForgottenRequestMillis()",
+            "< 0",
+            "RetryScenarioTest#retryDoesNotExecuteAgainAfterItsRequestIdHasExpired"),
+    RECOVER_OUTCOME_FROM_PREDECESSOR(
+            "primary/VersionResolver",
+            "if (item.action() == WriteAction.CREATE)",
+            "if (false)",
+            "RetryScenarioTest#retriedCreateKeepsItsOutcomeAfterTheDeleteBeforeItIsRolledBack"),
+    EXPIRE_TOMBSTONES_AT_ONCE("TombstoneExpiry", "copy.getIndex().settings().getGcDeletesMillis()", "0"),
+    ANSWER_ITEM_AFTER_LATER_ITEM("primary/VersionResolver", "getOrDefault(id, -1) > itemIndex", "size() < 0"),
+    APPLY_OUTDATED_RETENTION_FLOOR(
+            "replica/ReplicaRole",
+            "if (globalCheckpoint > announcedGlobalCheckpoint)",
+            "log.setRetentionFloor(retentionFloor); if (globalCheckpoint > announcedGlobalCheckpoint)",
+            "RetentionScenarioTest#delayedMessageDoesNotLowerTheRetentionFloor"),
+    REPORT_OBSOLETE_FILES(
+            "LocalShard",
+            "(isAbsent() || state instanceof Obsolete)",
+            "isAbsent()",
+            "AssignmentScenarioTest#forcedPromotionSucceedsOnANodeThatIsDeletingItsCopy"),
+    STAMP_AFTER_TIMEOUT(
+            "primary/WritePipeline",
+            "&& abandonedSeqNo <= log.getGlobalCheckpoint()",
+            "",
+            "RetryScenarioTest#primaryStampsNothingMoreWhileATimedOutWriteIsUnstable"),
+    TRUST_OLD_DISK("state/NodeRegistry", "&& command.logPosition() >= previous.logPosition", ""),
+    TRUST_ABANDONED_DISK(
+            "state/Command", "abandoned ?", "false ?", "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),
+    NO_COMPARE_AND_SET("state/ShardController", "|| shard.inSyncVersion() != request.inSyncVersion()", ""),
+    ADMIT_UNASSIGNED_COPY("state/CopyPlanner", "shard.withInSyncCopies(shard.inSyncCopies())", "shard");
 
     private final String className;
     private final String original;

@@ -33,6 +33,14 @@ class MembershipScenarioTest extends Scenario {
     }
 
     @Test
+    void servesReadsAndWritesWithoutAControllerQuorum() {
+        controller.setQuorum(false);
+        scheduler.runFor(60_000);
+
+        assertSeqNoOnAllCopies("a", indexDocument("a").getSeqNo(0));
+    }
+
+    @Test
     void copyStaysRequiredUntilItsRemovalIsCommitted() {
         controller.setQuorum(false);
         assertThat(readSeqNo(replicaB, "a")).isEqualTo(-1);

@@ -115,6 +115,18 @@ class RetentionScenarioTest extends Scenario {
         assertThat(writeItems(olderWrite).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
     }
 
+    @Test
+    void delayedMessageDoesNotLowerTheRetentionFloor() {
+        network.holdNextMessage(primary.getName(), replicaA.getName());
+        indexDocument("a");
+        scheduler.runFor(1_000);
+
+        assertThat(network.deliverHeldMessages()).isOne();
+        scheduler.runFor(1_000);
+
+        assertThat(getStatus(replicaA).retentionFloor()).isZero();
+    }
+
     private void overwriteWithoutReplicaA() {
         indexDocument("a");
         scheduler.runFor(1_000);

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 class RetryScenarioTest extends Scenario {
     @Override
     ClusterSpec getSpec() {
-        return ClusterSpec.DEFAULT.withLimits(
-                new ReplicationLimits(ReplicationLimits.WINDOW, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1));
+        // With this window, one promotion makes a request id old enough to expire.
+        return ClusterSpec.DEFAULT.withLimits(new ReplicationLimits(1 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1));
     }
 
     @Test
@@ -64,10 +64,8 @@ class RetryScenarioTest extends Scenario {
                 .toList();
         startWrite(WriteAction.INDEX, "a");
         Reply<WriteResults> reply = cluster.getClient().sendWrite(shardId, request);
-        for (int count = 0; count < 9; count++) {
-            scheduler.runFor(50);
-            promoteCopy(count % 2 == 0 ? replicaA : replicaB);
-        }
+        scheduler.runFor(50);
+        promoteCopy(replicaA);
         scheduler.runFor(1_000);
         replicaA.getProcess().compactCopy(shardId);
         assertThat(replicaA.getProcess().findStore(shardId).findRequest(request.getRequestId()))

@@ -1,0 +1,102 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.controller.state.Command;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.simulator.cluster.SimulatedController;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AssignmentScenarioTest extends Scenario {
+    @Test
+    void lateAcknowledgmentOfAReplacedCopyDoesNotAdmitItsSuccessor() {
+        SimulatedNode node = retireReplica();
+        long oldCopyId = getStatus(node).copyId();
+        Runnable restoreMetadata = network.blockLink(SimulatedController.ADDRESS, node.getName());
+        cluster.runUntil("the copy is unassigned", () -> getShard().findAssignedCopy(node.getName()) == null);
+        network.holdMessages(envelope -> envelope.sender().equals(node.getName())
+                && envelope.message().payload() instanceof ToPrimary.Acknowledgment);
+        cluster.setReplicaCount(2);
+        scheduler.runFor(100);
+        restoreMetadata.run();
+        cluster.runUntil(
+                "the new copy joins the session",
+                () -> getStatus(node) != null
+                        && getStatus(node).copyId() != oldCopyId
+                        && getStatus(node).recovery() != null);
+        network.blockLink(primary.getName(), node.getName());
+        scheduler.runFor(20);
+
+        network.stopHolding();
+        network.deliverHeldMessages();
+        scheduler.runFor(100);
+
+        assertThat(isInSyncSet(node)).isFalse();
+        network.unblockAllLinks();
+        assertSeqNoOnAllCopies("a", 0);
+    }
+
+    @Test
+    void copyReplaysAfterItsRetirementIsCancelled() {
+        SimulatedNode retiring = retireReplica();
+        // Without a started primary, the controller does not unassign the copy when it leaves the in-sync set.
+        controller.setBatchMillis(10);
+        for (SimulatedNode node : cluster.getNodes()) {
+            network.blockLink(node.getName(), SimulatedController.ADDRESS);
+            controller.submitCommand(new Command.SetNodeState(
+                    node.getName(), controller.getIncarnation(node.getName()), NodeState.ABSENT));
+        }
+        List<InSyncCopy> members = new ArrayList<>(getShard().inSyncCopies());
+        members.remove(getShard().findInSyncCopy(retiring.getName()));
+        controller.commitCommand(new Command.ChangeInSyncSet(
+                new InSyncRequest(shardId, 1, getShard().inSyncVersion(), members, null)));
+        indexDocument("a");
+        indexDocument("a");
+        scheduler.runFor(1_000);
+        primary.getProcess().compactCopy(shardId);
+
+        cluster.setReplicaCount(2);
+        controller.setNodeState(primary.getName(), NodeState.LIVE);
+        network.unblockAllLinks();
+
+        assertSeqNoOnAllCopies("a", 2);
+        assertThat(getStatus(retiring).recovery().receivedOperationCount()).isEqualTo(2);
+    }
+
+    @Test
+    void forcedPromotionSucceedsOnANodeThatIsDeletingItsCopy() {
+        SimulatedNode target = retireReplica();
+        network.blockLink(SimulatedController.ADDRESS, target.getName());
+        cluster.runUntil("the copy is unassigned", () -> getShard().findAssignedCopy(target.getName()) == null);
+        for (InSyncCopy member : getShard().inSyncCopies()) {
+            cluster.getNode(member.nodeName()).killProcess();
+        }
+        scheduler.runFor(100);
+
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, target.getName()));
+        network.unblockAllLinks();
+        scheduler.runFor(1_000);
+
+        assertThat(getShard().primaryNode()).isEqualTo(target.getName());
+        assertThat(readSeqNo(target, "a")).isEqualTo(-1);
+    }
+
+    /** Writes one document and lowers the replica count. Returns the node whose copy is to leave. */
+    private SimulatedNode retireReplica() {
+        indexDocument("a");
+        scheduler.runFor(1_000);
+        cluster.setReplicaCount(1);
+        return cluster.getNode(getShard().assignedCopies().stream()
+                .filter(AssignedCopy::retiring)
+                .findFirst()
+                .orElseThrow()
+                .nodeName());
+    }
+}

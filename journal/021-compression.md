@@ -18,4 +18,4 @@ reference documents. Ranges are over three runs on a busy machine.
 | 32 KiB | 6 | 121 | 8.1–9.8 | 39–50 |
 
 Level -1 saves no measurable CPU and adds 36% to the bytes. Level 3 saves 3% of the bytes for 40 to 60% more CPU. Below
-32 KiB, bytes grow faster, and each is sent twice and written six times. Trained dictionaries were not tried.
+32 KiB, bytes grow faster, and each is sent twice and written six times. [Entry 122](122-storage-cpu.md) tries dictionaries and match lengths.

@@ -1,5 +1,10 @@
 package io.seqstore.tests.injection;
 
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -17,6 +22,7 @@ final class FaultyDisk extends FileChannelHook {
     static final FaultyDisk INSTANCE = new FaultyDisk();
 
     private static final int BLOCK_SIZE = 4096;
+    private static final String COPY_SUFFIX = ".undone";
 
     private record UnsyncedWrite(long number, long position, long length, long oldFileSize, byte[] oldBytes) {}
 
@@ -65,7 +71,7 @@ final class FaultyDisk extends FileChannelHook {
             case Fault.FailedFsync(String pattern)
             when path.matches(pattern) && active.matchCount().getAndIncrement() == 0 -> {
                 active.logTrigger(path);
-                undoWrites(path, false);
+                undoWrites(path, writesByPath.remove(path), false);
                 throw new IOException("Input/output error");
             }
             default -> {}
@@ -109,26 +115,43 @@ final class FaultyDisk extends FileChannelHook {
             ActiveFault.getCurrent()
                     .logTrigger(
                             "power loss, " + subject + ", with unsynced writes in " + writesByPath.size() + " files");
-            for (String path : List.copyOf(writesByPath.keySet())) {
-                switch (ThreadLocalRandom.current().nextInt(4)) {
-                    case 0 -> undoRandomBlocks(path);
-                    case 1 -> undoWrites(path, true);
-                    default -> undoWrites(path, false);
+            // The process still runs, and must not read the undone state through its mappings and open files.
+            List<String> paths = writesByPath.keySet().stream().filter(this::createUndoneCopy).toList();
+            for (String path : paths) {
+                if (new File(path).isFile()) {
+                    Files.move(Path.of(path + COPY_SUFFIX), Path.of(path), StandardCopyOption.ATOMIC_MOVE);
+                } else {
+                    Files.deleteIfExists(Path.of(path + COPY_SUFFIX));
                 }
             }
-        } catch (IOException exception) {
+        } catch (IOException | UncheckedIOException exception) {
             System.out.println("cannot undo unsynced writes: " + exception);
         } finally {
             Runtime.getRuntime().halt(137);
         }
     }
 
-    /** The page cache writes blocks back in any order, so any subset of them can be lost. */
-    private synchronized void undoRandomBlocks(String path) throws IOException {
-        List<UnsyncedWrite> writes = writesByPath.remove(path);
-        if (!new File(path).isFile()) {
-            return;
+    /** Returns false if the file has been renamed or deleted. */
+    private synchronized boolean createUndoneCopy(String path) {
+        String copyPath = path + COPY_SUFFIX;
+        List<UnsyncedWrite> writes = writesByPath.get(path);
+        try {
+            Files.copy(Path.of(path), Path.of(copyPath));
+            switch (ThreadLocalRandom.current().nextInt(4)) {
+                case 0 -> undoRandomBlocks(copyPath, writes);
+                case 1 -> undoWrites(copyPath, writes, true);
+                default -> undoWrites(copyPath, writes, false);
+            }
+            return true;
+        } catch (NoSuchFileException | FileNotFoundException exception) {
+            return false;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
+    }
+
+    /** The page cache writes blocks back in any order, so any subset of them can be lost. */
+    private static void undoRandomBlocks(String path, List<UnsyncedWrite> writes) throws IOException {
         Map<Long, Boolean> lostByBlock = new HashMap<>();
         try (RandomAccessFile file = new RandomAccessFile(path, "rw")) {
             for (UnsyncedWrite write : writes.reversed()) {
@@ -149,8 +172,7 @@ final class FaultyDisk extends FileChannelHook {
     }
 
     /** With {@code torn}, a random prefix of the writes survives, up to a block boundary inside one of them. */
-    private synchronized void undoWrites(String path, boolean torn) throws IOException {
-        List<UnsyncedWrite> writes = writesByPath.remove(path);
+    private static void undoWrites(String path, List<UnsyncedWrite> writes, boolean torn) throws IOException {
         if (writes == null || !new File(path).isFile()) {
             return;
         }

@@ -1,5 +1,8 @@
 package io.seqstore.tests.faults;
 
+import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.injection.Fault;
@@ -10,8 +13,6 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
 
 /**
  * Updates, searches, scrolls, snapshots and lifecycle policies whose results are predicted exactly, while random faults
@@ -49,8 +50,17 @@ class ModelFaultIT {
                 sendCommand(scenario, "DELETE", "/_cluster/drain/" + node, null);
                 scenario.runWorkload(2_000);
             }
-            scenario.waitForModelChecks("bulks", "searches", "scroll pages", "multi-gets", "deletes by query", "field lists", "restores", "rollover searches");
-            assertThat(scenario.checkPromisesAllowingFileCopy()).containsKeys("model final states", "model final copies");
+            scenario.waitForModelChecks(
+                    "bulks",
+                    "searches",
+                    "scroll pages",
+                    "multi-gets",
+                    "deletes by query",
+                    "field lists",
+                    "restores",
+                    "rollover searches");
+            assertThat(scenario.checkPromisesAllowingFileCopy())
+                    .containsKeys("model final states", "model final copies");
         }
     }
 
@@ -76,17 +86,28 @@ class ModelFaultIT {
                 scenario.requestCompaction(peer);
                 scenario.cluster.startAllNodes();
             }
-            case 4 -> sendCommand(scenario, "PUT", "/" + MODEL + "/_settings", Map.of("index.number_of_replicas", 1 + random.nextInt(3)));
+            case 4 ->
+                sendCommand(
+                        scenario,
+                        "PUT",
+                        "/" + MODEL + "/_settings",
+                        Map.of("index.number_of_replicas", 1 + random.nextInt(3)));
             default -> {
-                scenario.triggerFault(new Fault.PowerLossAtFsync("(?!.*/(wal|controller|snapshots)\\b).*", random.nextInt(30)), node, () -> scenario.requestCompaction(peer));
+                scenario.triggerFault(
+                        new Fault.PowerLossAtFsync("(?!.*/(wal|controller|snapshots)\\b).*", random.nextInt(30)),
+                        node,
+                        () -> scenario.requestCompaction(peer));
                 scenario.waitForExit(node);
                 scenario.cluster.startAllNodes();
             }
         }
     }
 
-    private static void sendCommand(FaultScenario scenario, String method, String path, Object body) throws IOException {
+    private static void sendCommand(FaultScenario scenario, String method, String path, Object body)
+            throws IOException {
         scenario.logStep(method + " " + path + " body=" + body);
-        Polling.retryUntilSuccess(path + " succeeds", () -> scenario.cluster.getClient().send(method, path, body).requireSuccess());
+        Polling.retryUntilSuccess(
+                path + " succeeds",
+                () -> scenario.cluster.getClient().send(method, path, body).requireSuccess());
     }
 }

@@ -1,15 +1,15 @@
 package io.seqstore.tests.injection;
 
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -116,7 +116,9 @@ final class FaultyDisk extends FileChannelHook {
                     .logTrigger(
                             "power loss, " + subject + ", with unsynced writes in " + writesByPath.size() + " files");
             // The process still runs, and must not read the undone state through its mappings and open files.
-            List<String> paths = writesByPath.keySet().stream().filter(this::createUndoneCopy).toList();
+            List<String> paths = writesByPath.keySet().stream()
+                    .filter(this::createUndoneCopy)
+                    .toList();
             for (String path : paths) {
                 if (new File(path).isFile()) {
                     Files.move(Path.of(path + COPY_SUFFIX), Path.of(path), StandardCopyOption.ATOMIC_MOVE);
@@ -137,10 +139,10 @@ final class FaultyDisk extends FileChannelHook {
         List<UnsyncedWrite> writes = writesByPath.get(path);
         try {
             Files.copy(Path.of(path), Path.of(copyPath));
-            switch (ThreadLocalRandom.current().nextInt(4)) {
-                case 0 -> undoRandomBlocks(copyPath, writes);
-                case 1 -> undoWrites(copyPath, writes, true);
-                default -> undoWrites(copyPath, writes, false);
+            if (spansSeveralBlocks(writes) && ThreadLocalRandom.current().nextInt(4) == 0) {
+                undoRandomBlocks(copyPath, writes);
+            } else {
+                undoWrites(copyPath, writes, ThreadLocalRandom.current().nextInt(3) == 0);
             }
             return true;
         } catch (NoSuchFileException | FileNotFoundException exception) {
@@ -148,6 +150,11 @@ final class FaultyDisk extends FileChannelHook {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    private static boolean spansSeveralBlocks(List<UnsyncedWrite> writes) {
+        long firstBlock = writes.getFirst().position / BLOCK_SIZE;
+        return writes.stream().anyMatch(write -> (write.position + write.length - 1) / BLOCK_SIZE != firstBlock);
     }
 
     /** The page cache writes blocks back in any order, so any subset of them can be lost. */

@@ -20,6 +20,18 @@ public final class SlowDiskDetector {
     /** Disks that load saturates together stay within this ratio of each other. */
     private static final int MIN_SLOWDOWN_RATIO = 8;
 
+    private static final long MAX_TOLERANCE_MILLIS = 8_000;
+
+    /**
+     * One node's disk, judged by that of a reference node.
+     *
+     * @param slowMillis for how long the disk has been slow, or 0 if its fsyncs are within the tolerance
+     * @param toleranceMillis the longest delay that the load on the reference disk would explain
+     */
+    public record Comparison(long slowMillis, long toleranceMillis) {
+        public static final Comparison NONE = new Comparison(0, 0);
+    }
+
     private final String localNodeName;
     private final Map<String, SyncTimes> timesByNode = new HashMap<>();
     private double meanMillis;
@@ -49,12 +61,11 @@ public final class SlowDiskDetector {
         timesByNode.put(nodeName, times);
     }
 
-    /** Returns for how long the disk of {@code nodeName} has been slow, or 0 unless the reference is much faster. */
-    public int getSlowDiskMillis(String nodeName, String referenceNodeName) {
+    public Comparison compareDisks(String nodeName, String referenceNodeName) {
         SyncTimes times = getSyncTimes(nodeName);
-        return times.meanMillis()
-                        > MIN_SLOWDOWN_RATIO * getSyncTimes(referenceNodeName).meanMillis()
-                ? times.slowMillis()
-                : 0;
+        long toleranceMillis = Math.min(
+                MAX_TOLERANCE_MILLIS,
+                (long) MIN_SLOWDOWN_RATIO * getSyncTimes(referenceNodeName).meanMillis());
+        return new Comparison(times.meanMillis() > toleranceMillis ? times.slowMillis() : 0, toleranceMillis);
     }
 }

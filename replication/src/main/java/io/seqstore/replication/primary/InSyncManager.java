@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.CopyLog;
 import java.util.ArrayList;
@@ -64,16 +65,14 @@ final class InSyncManager {
     /** Compares the primary's disk with that of its fastest replica; it must also finish the promotion's voids. */
     void sampleOwnDisk(long promotionSeqNo) {
         long expectedCheckpoint = promotionSeqNo;
-        int slowDiskMillis = 0;
+        Comparison disk = Comparison.NONE;
         for (Peer peer : group.getPeers()) {
             if (peer.getLocalCheckpoint() > expectedCheckpoint) {
                 expectedCheckpoint = peer.getLocalCheckpoint();
-                slowDiskMillis = copy.getHost()
-                        .getSlowDiskDetector()
-                        .getSlowDiskMillis(copy.getNodeName(), peer.identity.nodeName());
+                disk = copy.getHost().getSlowDiskDetector().compareDisks(copy.getNodeName(), peer.identity.nodeName());
             }
         }
-        ownDiskProgress.setSlowDiskMillis(slowDiskMillis);
+        ownDiskProgress.setDiskComparison(disk);
         ownDiskProgress.addSample(log.getLocalCheckpoint(), expectedCheckpoint, copy.getNowMillis());
     }
 

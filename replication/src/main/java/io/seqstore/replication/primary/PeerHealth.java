@@ -1,5 +1,6 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,9 @@ final class PeerHealth {
     }
 
     /** The large commits of a catch-up are slow on any disk, so only the time since the admission counts. */
-    void setSlowDiskMillis(int slowDiskMillis, long nowMillis) {
-        checkpointProgress.setSlowDiskMillis((int) Math.min(slowDiskMillis, nowMillis - admissionMillis));
+    void setDiskComparison(Comparison disk, long nowMillis) {
+        checkpointProgress.setDiskComparison(
+                new Comparison(Math.min(disk.slowMillis(), nowMillis - admissionMillis), disk.toleranceMillis()));
     }
 
     void addSample(long checkpoint, long expectedCheckpoint, long round, long expectedRound, long nowMillis) {

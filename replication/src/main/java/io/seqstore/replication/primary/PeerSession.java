@@ -171,8 +171,8 @@ final class PeerSession implements HistoryStream.Target {
         long nowMillis = copy.getNowMillis();
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
         long checkpoint = stream == null ? -2 : durableSlots.getCheckpoint();
-        health.setSlowDiskMillis(
-                copy.getHost().getSlowDiskDetector().getSlowDiskMillis(peer.identity.nodeName(), copy.getNodeName()),
+        health.setDiskComparison(
+                copy.getHost().getSlowDiskDetector().compareDisks(peer.identity.nodeName(), copy.getNodeName()),
                 nowMillis);
         health.addSample(
                 checkpoint,

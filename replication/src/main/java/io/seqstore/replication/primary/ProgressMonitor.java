@@ -1,5 +1,6 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
 
 /** Measures, from samples taken at ticks, how long a counter has been behind its target. */
@@ -18,11 +19,11 @@ final class ProgressMonitor {
     private long accumulatedLagMillis;
 
     private long previousLagMillis;
-    private int slowDiskMillis;
+    private Comparison disk = Comparison.NONE;
 
-    /** Sets for how long the disk behind the value has been slow while the disk behind the target was not. */
-    void setSlowDiskMillis(int slowDiskMillis) {
-        this.slowDiskMillis = slowDiskMillis;
+    /** Sets how the disk behind the value compares with the disk behind the target. */
+    void setDiskComparison(Comparison disk) {
+        this.disk = disk;
     }
 
     void addSample(long value, long target, long nowMillis) {
@@ -67,9 +68,9 @@ final class ProgressMonitor {
     }
 
     private boolean hasUsedDeadlineShare(double share) {
-        return getStallMillis() >= share * Timeouts.STALL_MILLIS
-                || (isLagging() && slowDiskMillis >= share * Timeouts.SLOW_DISK_MILLIS)
-                || (getLagMillis() > Timeouts.EXCESSIVE_LAG_MILLIS
+        return getStallMillis() >= share * Math.max(Timeouts.STALL_MILLIS, disk.toleranceMillis())
+                || (isLagging() && disk.slowMillis() >= share * Timeouts.SLOW_DISK_MILLIS)
+                || (getLagMillis() > Math.max(Timeouts.EXCESSIVE_LAG_MILLIS, disk.toleranceMillis())
                         && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS);
     }
 

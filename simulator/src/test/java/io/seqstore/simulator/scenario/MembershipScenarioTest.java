@@ -130,6 +130,18 @@ class MembershipScenarioTest extends Scenario {
     }
 
     @Test
+    void progressDeadlineGrowsWithTheFsyncTimeOfTheOtherCopies() {
+        long inSyncVersion = getShard().inSyncVersion();
+        for (var slowestNode : cluster.getNodes()) {
+            cluster.getNodes().forEach(node -> node.setSyncMillis(600));
+            writeContinuously(6_000);
+            slowestNode.setSyncMillis(3_000);
+            writeContinuously(3_000);
+        }
+        assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
+    }
+
+    @Test
     void queueingInFrontOfAHealthyDiskRemovesNoCopy() {
         long inSyncVersion = getShard().inSyncVersion();
         writeWithDelayedDelivery(500, 30);

@@ -201,8 +201,12 @@ public final class ShardModel {
         long expectedSeqNo = index == 0 || versions.get(index - 1).deleted()
                 ? -1
                 : versions.get(index - 1).seqNo();
+        // Only a forced promotion can keep a rolled-back original together with its retry.
+        boolean repeatsItem = !requests.containsKey(operation.item().requestId())
+                && versions.subList(0, index).stream()
+                        .anyMatch(version -> version.item().equals(operation.item()));
         checkRule(
-                previousSeqNo == expectedSeqNo || operation.seqNo() <= inheritedCheckpoint,
+                previousSeqNo == expectedSeqNo || operation.seqNo() <= inheritedCheckpoint || repeatsItem,
                 "a stable operation names the wrong predecessor",
                 operation,
                 previousSeqNo,

@@ -125,10 +125,14 @@ final class WalFile implements Closeable {
         }
     }
 
-    /** Records that the log is synced through {@code position}. The sector of the marker keeps stale stamps. */
+    /** Records that the log is synced through {@code position}. Only the next frame's write touches the sector's stamps. */
     void writeEndMarker(long position) throws IOException {
-        ByteBuffer marker = ByteBuffer.allocate(STAMP_BYTES + WalFormat.FRAME_HEADER_BYTES);
-        file.write(getFileOffset(position), marker.put(STAMP_BYTES, format.encodeFrameHeader(position, 0)));
+        file.write(getFileOffset(position) + STAMP_BYTES, ByteBuffer.wrap(format.encodeFrameHeader(position, 0)));
+    }
+
+    /** Makes the first stamp after {@code position} stale. */
+    void clearStamp(long position) throws IOException {
+        file.write(getFileOffset(position), ByteBuffer.allocate(STAMP_BYTES));
     }
 
     /** Removes everything after the end marker of {@code position}. */

@@ -60,6 +60,7 @@ final class WalRecovery {
         if (file.getLimitPosition() > format.alignToSector(file.getStartPosition())) {
             file.truncateAfterEndMarker(endPosition);
             file.sync();
+            file.clearStamp(endPosition);
             file.writeEndMarker(endPosition);
             file.sync();
         }

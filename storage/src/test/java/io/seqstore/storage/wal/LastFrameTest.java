@@ -1,6 +1,8 @@
 package io.seqstore.storage.wal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.io.DiskFile;
@@ -12,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -104,6 +108,29 @@ class LastFrameTest {
             Replay replay = new Replay();
             LogImage.openLog(disk, replay);
             assertThat(replay.corruptPositions).hasSize(1);
+        }
+    }
+
+    @Test
+    void frameTornOverAnUnsyncedEndMarkerIsNeverCorruption() throws IOException {
+        MemoryDisk disk = new MemoryDisk();
+        WriteAheadLog log = LogImage.openLog(disk, new Replay());
+        byte[] payload = "x".repeat(100).getBytes(UTF_8);
+        WalRecord record = new WalRecord(new ShardId(1, 0), 1, payload, 0, payload.length);
+        log.commitThrough(log.appendRecord(record));
+        AtomicInteger operationCount = new AtomicInteger();
+        disk.setFaultHook((operation, _) -> {
+            if (operationCount.incrementAndGet() > 1) { // An IOException would discard the dirty pages.
+                throw new AssertionError("power loss before " + operation);
+            }
+        });
+        assertThatThrownBy(() -> log.commitThrough(log.appendRecord(record))).hasMessageContaining("power loss");
+
+        SplittableRandom random = new SplittableRandom(1);
+        for (int attempt = 0; attempt < 500; attempt++) {
+            Replay replay = new Replay();
+            LogImage.openLog(disk.copyAfterPowerLoss(random), replay);
+            assertThat(replay.corruptPositions).as("attempt=%d", attempt).isEmpty();
         }
     }
 

@@ -7,8 +7,7 @@ import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.Role;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
-import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.message.WitnessPayload;
+import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.primary.PrimaryRole;
 import io.seqstore.replication.replica.ReplicaRole;
@@ -72,16 +71,12 @@ final class OpenCopy {
             return;
         }
         if (message.term() > log.getTerm()) {
-            if (!(message.payload() instanceof ToReplica)) {
-                return; // The metadata that may promote this copy has not arrived yet.
+            if (message.payload() instanceof ToPrimary) {
+                return; // The metadata that promotes this copy has not arrived yet.
             }
             followTerm(message.term());
         }
-        if (!(message.payload() instanceof WitnessPayload.Confirmation confirmation)) {
-            role.onMessage(senderNode, message);
-        } else if (message.replicaIncarnation() == context.getIncarnation()) {
-            context.getReads().onWitnessConfirmation(message.sessionId(), confirmation.barrierId());
-        }
+        role.onMessage(senderNode, message);
     }
 
     void flush() {

@@ -32,7 +32,7 @@ public final class CopyContext {
         copyId = store.getState().copyId();
         log = new CopyLog(
                 store, checkpoint -> host.getPorts().listener().onGlobalCheckpointAdvanced(shardId, checkpoint));
-        reads = new ReadQueue(this);
+        reads = new ReadQueue(host, shardId, log);
         recovery = new RecoveryTracker(host, shardId);
     }
 

@@ -1,56 +1,32 @@
 package io.seqstore.replication.copy;
 
+import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.replication.log.CopyLog;
-import io.seqstore.replication.message.ToPrimary;
-import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The reads of one copy. Each passes a barrier that began after it, selects what to return, and waits until the global
- * checkpoint covers that. The reads of one flush share a barrier.
- *
- * <p>A barrier takes one round trip: this copy asks the primary and the other in-sync replicas, its witnesses, at once.
- * The primary itself asks every required copy that the request does not name as a responsive witness. A repeated
- * request names none, so the primary notices a silent copy, and reads survive a partition between two replicas. Barrier
- * ids increase, and an answer to one barrier also counts for all earlier ones.
+ * checkpoint covers that. One barrier is in flight at a time, and all reads that arrive meanwhile share the next.
  */
 public final class ReadQueue {
-    private static final int MAX_BARRIERS_IN_FLIGHT = 4;
-
-    private final CopyContext copy;
     private final HostContext host;
+    private final ShardId shardId;
     private final CopyLog log;
-    private final Witnesses witnesses = new Witnesses();
     private final List<Read<?>> awaitingNextBarrier = new ArrayList<>();
-    private final ArrayDeque<Barrier> barriers = new ArrayDeque<>(0);
+    private final List<Read<?>> awaitingBarrier = new ArrayList<>();
     private final PriorityQueue<Selection<?>> awaitingCheckpoint =
             new PriorityQueue<>(1, Comparator.comparingLong(Selection::seqNo));
     private final ResendTimer resendTimer = new ResendTimer();
-    private long lastPassedBarrierId;
-
-    private static final class Barrier {
-        final long id;
-        final List<Read<?>> reads;
-        ToReplica.@Nullable BarrierPassed answer;
-
-        Barrier(long id, List<Read<?>> reads) {
-            this.id = id;
-            this.reads = reads;
-        }
-    }
+    private long barrierId;
 
     private interface Selector<T> {
         Selection<T> selectResult(Read<T> read, long highestAcknowledgedSeqNo);
@@ -69,10 +45,10 @@ public final class ReadQueue {
         }
     }
 
-    ReadQueue(CopyContext copy) {
-        this.copy = copy;
-        host = copy.getHost();
-        log = copy.getLog();
+    ReadQueue(HostContext host, ShardId shardId, CopyLog log) {
+        this.host = host;
+        this.shardId = shardId;
+        this.log = log;
     }
 
     public void addGet(String id, Callback<Optional<StoredOperation>> callback) {
@@ -95,46 +71,30 @@ public final class ReadQueue {
         addRead(callback, (read, acknowledgedSeqNo) -> new Selection<>(read, acknowledgedSeqNo, acknowledgedSeqNo));
     }
 
-    /** Starts a barrier for the waiting reads unless too many are in flight, and returns whether it did. */
+    /** Starts a barrier for the waiting reads unless one is in flight, and returns whether it did. */
     public boolean startBarrier(Role role) {
-        if (awaitingNextBarrier.isEmpty() || barriers.size() == MAX_BARRIERS_IN_FLIGHT) {
+        if (!awaitingBarrier.isEmpty() || awaitingNextBarrier.isEmpty()) {
             return false;
         }
-        if (barriers.isEmpty()) {
-            resendTimer.restart(host.getNowMillis());
-        }
-        long barrierId = host.allocateBarrierId();
-        barriers.add(new Barrier(barrierId, new ArrayList<>(awaitingNextBarrier)));
+        awaitingBarrier.addAll(awaitingNextBarrier);
         awaitingNextBarrier.clear();
-        for (InSyncCopy member : copy.getShard().inSyncCopies()) {
-            String nodeName = member.nodeName();
-            if (!nodeName.equals(copy.getNodeName())
-                    && !nodeName.equals(copy.getShard().primaryNode())) {
-                copy.sendMessage(nodeName, copy.getIncarnation(), 0, new WitnessPayload.Request(barrierId));
-            }
-        }
-        role.requestBarrier(
-                new ToPrimary.BarrierRequest(barrierId, witnesses.retainResponsiveSessions(lastPassedBarrierId)));
+        barrierId = host.allocateBarrierId();
+        resendTimer.restart(host.getNowMillis());
+        role.requestBarrier(barrierId);
         return true;
     }
 
-    public void onBarrierPassed(ToReplica.BarrierPassed answer) {
-        for (Barrier barrier : barriers) {
-            if (barrier.id <= answer.barrierId()) {
-                barrier.answer = answer;
-            }
+    public void onBarrierPassed(long passedBarrierId, long highestAcknowledgedSeqNo) {
+        while (passedBarrierId == barrierId && !awaitingBarrier.isEmpty()) {
+            // The read stays in exactly one queue if the selection throws.
+            awaitingCheckpoint.add(awaitingBarrier.getLast().selectResult(highestAcknowledgedSeqNo));
+            awaitingBarrier.removeLast();
         }
-        selectResults();
-    }
-
-    public void onWitnessConfirmation(long sessionId, long barrierId) {
-        witnesses.recordConfirmation(sessionId, barrierId);
-        selectResults();
     }
 
     public void onBarrierDenied(long deniedBarrierId) {
-        while (!barriers.isEmpty() && barriers.getFirst().id <= deniedBarrierId) {
-            barriers.remove().reads.forEach(read -> failIfDue(read, Long.MAX_VALUE, "the copy is not in sync"));
+        if (deniedBarrierId == barrierId) {
+            awaitingBarrier.removeIf(read -> failIfDue(read, Long.MAX_VALUE, "the copy is not in sync"));
         }
     }
 
@@ -146,17 +106,16 @@ public final class ReadQueue {
 
     /** Starts every read again after a term change, which may roll back the versions that they selected. */
     public void restartReads() {
-        barriers.forEach(barrier -> awaitingNextBarrier.addAll(barrier.reads));
-        barriers.clear();
-        witnesses.clear();
+        awaitingNextBarrier.addAll(awaitingBarrier);
+        awaitingBarrier.clear();
         awaitingCheckpoint.forEach(selection -> awaitingNextBarrier.add(selection.read()));
         awaitingCheckpoint.clear();
     }
 
     public void tick(Role role) {
         failReadsDueBy(host.getNowMillis(), "no confirmation from the primary within " + Timeouts.READ_MILLIS + " ms");
-        if (!barriers.isEmpty() && resendTimer.tryFire(host.getNowMillis())) {
-            role.requestBarrier(new ToPrimary.BarrierRequest(barriers.getLast().id, List.of()));
+        if (!awaitingBarrier.isEmpty() && resendTimer.tryFire(host.getNowMillis())) {
+            role.requestBarrier(barrierId);
         }
     }
 
@@ -165,24 +124,7 @@ public final class ReadQueue {
     }
 
     public boolean isEmpty() {
-        return awaitingNextBarrier.isEmpty() && barriers.isEmpty() && awaitingCheckpoint.isEmpty();
-    }
-
-    private void selectResults() {
-        Barrier barrier;
-        while ((barrier = barriers.peek()) != null) {
-            ToReplica.BarrierPassed answer = barrier.answer;
-            if (answer == null || !witnesses.haveConfirmed(answer.witnessSessionIds(), barrier.id)) {
-                return;
-            }
-            while (!barrier.reads.isEmpty()) {
-                // The read stays in exactly one queue if the selection throws.
-                awaitingCheckpoint.add(barrier.reads.getLast().selectResult(answer.highestAcknowledgedSeqNo()));
-                barrier.reads.removeLast();
-            }
-            lastPassedBarrierId = barriers.remove().id;
-            resendTimer.restart(host.getNowMillis());
-        }
+        return awaitingNextBarrier.isEmpty() && awaitingBarrier.isEmpty() && awaitingCheckpoint.isEmpty();
     }
 
     private <T> void addRead(Callback<T> callback, Selector<T> selector) {
@@ -192,8 +134,7 @@ public final class ReadQueue {
     private void failReadsDueBy(long millis, String reason) {
         if (!isEmpty()) {
             awaitingNextBarrier.removeIf(read -> failIfDue(read, millis, reason));
-            barriers.forEach(barrier -> barrier.reads.removeIf(read -> failIfDue(read, millis, reason)));
-            barriers.removeIf(barrier -> barrier.reads.isEmpty());
+            awaitingBarrier.removeIf(read -> failIfDue(read, millis, reason));
             awaitingCheckpoint.removeIf(selection -> failIfDue(selection.read(), millis, reason));
         }
     }
@@ -203,7 +144,7 @@ public final class ReadQueue {
             return false;
         }
         read.callback()
-                .onFailure(StoreException.ofUnavailableShard("cannot read shard " + copy.getShardId() + " on node "
+                .onFailure(StoreException.ofUnavailableShard("cannot read shard " + shardId + " on node "
                         + host.getConfig().nodeName() + ": " + reason));
         return true;
     }

@@ -1,7 +1,6 @@
 package io.seqstore.replication.copy;
 
 import io.seqstore.replication.message.ShardMessage;
-import io.seqstore.replication.message.ToPrimary;
 
 /** The behavior of a copy during one term. Handlers record events, and {@link #flush} acts on all of them together. */
 public interface Role {
@@ -10,8 +9,8 @@ public interface Role {
 
     default void onMetadataChanged() {}
 
-    /** Sends, or repeats, the request for a read barrier to the primary. The outcome goes to the copy's {@link ReadQueue}. */
-    void requestBarrier(ToPrimary.BarrierRequest request);
+    /** Starts, or repeats, a read barrier. The outcome goes to the copy's {@link ReadQueue}. */
+    void requestBarrier(long barrierId);
 
     void flush();
 

@@ -1,4 +1,4 @@
 package io.seqstore.replication.message;
 
 /** The content of a {@link ShardMessage}. */
-public sealed interface Payload permits ToReplica, ToPrimary, WitnessPayload {}
+public sealed interface Payload permits ToReplica, ToPrimary {}

@@ -56,9 +56,7 @@ final class PayloadCodec {
                         reader.readSignedVarLong(),
                         reader.readBoolean());
             case 5 -> new ConfirmTerm(reader.readVarLong());
-            case 6 ->
-                new BarrierPassed(
-                        reader.readVarLong(), reader.readSignedVarLong(), reader.readList(WireReader::readVarLong));
+            case 6 -> new BarrierPassed(reader.readVarLong(), reader.readSignedVarLong());
             case 7 -> new BarrierDenied(reader.readVarLong());
             case 8 ->
                 new SnapshotOffer(
@@ -80,11 +78,9 @@ final class PayloadCodec {
                         new SyncTimes(reader.readVarInt(), reader.readVarInt()));
             case 34 -> new GapReport(reader.readVarLong(), RangeSet.readFrom(reader), reader.readSignedVarLong());
             case 35 -> new TermConfirmed(reader.readVarLong());
-            case 36 -> new BarrierRequest(reader.readVarLong(), reader.readList(WireReader::readVarLong));
+            case 36 -> new BarrierRequest(reader.readVarLong());
             case 37 -> new ChunkRequest(reader.readVarLong());
             case 38 -> new CopyFailed(reader.readString());
-            case 64 -> new WitnessPayload.Request(reader.readVarLong());
-            case 65 -> new WitnessPayload.Confirmation(reader.readVarLong());
             default -> throw new CorruptDataException("shard message has unknown tag=" + tag);
         };
     }
@@ -117,8 +113,7 @@ final class PayloadCodec {
             case BarrierPassed passed ->
                 writer.writeByte(6)
                         .writeVarLong(passed.barrierId())
-                        .writeSignedVarLong(passed.highestAcknowledgedSeqNo())
-                        .writeCollection(passed.witnessSessionIds(), PayloadCodec::writeSessionId);
+                        .writeSignedVarLong(passed.highestAcknowledgedSeqNo());
             case BarrierDenied denied -> writer.writeByte(7).writeVarLong(denied.barrierId());
             case SnapshotOffer offer -> {
                 writer.writeByte(8).writeByteArray(offer.descriptor()).writeVarLong(offer.totalBytes());
@@ -145,19 +140,9 @@ final class PayloadCodec {
                 writer.writeSignedVarLong(report.retentionFloor());
             }
             case TermConfirmed confirmed -> writer.writeByte(35).writeVarLong(confirmed.round());
-            case BarrierRequest request ->
-                writer.writeByte(36)
-                        .writeVarLong(request.barrierId())
-                        .writeCollection(request.witnessSessionIds(), PayloadCodec::writeSessionId);
-            case WitnessPayload.Request request -> writer.writeByte(64).writeVarLong(request.barrierId());
-            case WitnessPayload.Confirmation confirmation ->
-                writer.writeByte(65).writeVarLong(confirmation.barrierId());
+            case BarrierRequest request -> writer.writeByte(36).writeVarLong(request.barrierId());
             case ChunkRequest request -> writer.writeByte(37).writeVarLong(request.offset());
             case CopyFailed failed -> writer.writeByte(38).writeString(failed.reason());
         }
-    }
-
-    private static void writeSessionId(Long sessionId, WireWriter writer) {
-        writer.writeVarLong(sessionId);
     }
 }

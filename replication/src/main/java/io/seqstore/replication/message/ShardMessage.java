@@ -5,7 +5,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
 /**
- * A message between two copies of a shard. Nothing in it is modified after it is sent.
+ * A message between the primary of a shard and one replica. Nothing in it is modified after it is sent.
  *
  * @param replicaIncarnation the incarnation of the replica's node, in both directions
  * @param sessionId identifies one reconciliation of the replica; it increases within a term

@@ -1,7 +1,6 @@
 package io.seqstore.replication.message;
 
 import io.seqstore.replication.range.RangeSet;
-import java.util.List;
 
 /** What a replica sends. */
 public sealed interface ToPrimary extends Payload {
@@ -30,12 +29,8 @@ public sealed interface ToPrimary extends Payload {
     /** Answers a {@link ToReplica.ConfirmTerm}. */
     record TermConfirmed(long round) implements ToPrimary {}
 
-    /**
-     * Asks for a read barrier on behalf of reads that began before {@code barrierId} was first sent.
-     *
-     * @param witnessSessionIds the sessions whose term confirmations the reader collects itself
-     */
-    record BarrierRequest(long barrierId, List<Long> witnessSessionIds) implements ToPrimary {}
+    /** Asks for a read barrier on behalf of reads that began before {@code barrierId} was first sent. */
+    record BarrierRequest(long barrierId) implements ToPrimary {}
 
     /** Asks for the part of the offered snapshot that starts at {@code offset}. A request at its end keeps the session alive during the installation. */
     record ChunkRequest(long offset) implements ToPrimary {}

@@ -51,9 +51,8 @@ public sealed interface ToReplica extends Payload {
     /** Asks whether the replica is still in the message's term. */
     record ConfirmTerm(long round) implements ToReplica {}
 
-    /** Completes a {@link ToPrimary.BarrierRequest} once each of {@code witnessSessionIds} has also confirmed it. */
-    record BarrierPassed(long barrierId, long highestAcknowledgedSeqNo, List<Long> witnessSessionIds)
-            implements ToReplica {}
+    /** Completes a {@link ToPrimary.BarrierRequest}. */
+    record BarrierPassed(long barrierId, long highestAcknowledgedSeqNo) implements ToReplica {}
 
     /** Refuses a {@link ToPrimary.BarrierRequest} because the copy is not in sync. */
     record BarrierDenied(long barrierId) implements ToReplica {}

@@ -48,8 +48,7 @@ public final class PrimaryRole implements Role {
         ACTIVE
     }
 
-    private record PendingBarrier(
-            String nodeName, long incarnation, long sessionId, ToPrimary.BarrierRequest request, long round) {}
+    private record PendingBarrier(String nodeName, long incarnation, long sessionId, long barrierId, long round) {}
 
     /** Adopts the metadata's term and history, keeps every operation, and voids what an earlier primary may have assigned. */
     public PrimaryRole(CopyContext copy, String promotionReason) {
@@ -94,7 +93,7 @@ public final class PrimaryRole implements Role {
             requireNonNull(peer.session).onMessage(payload);
         }
         if (payload instanceof ToPrimary.BarrierRequest request) {
-            addBarrier(senderNode, message.replicaIncarnation(), message.sessionId(), request);
+            addBarrier(senderNode, message.replicaIncarnation(), message.sessionId(), request.barrierId());
         }
     }
 
@@ -104,8 +103,8 @@ public final class PrimaryRole implements Role {
     }
 
     @Override
-    public void requestBarrier(ToPrimary.BarrierRequest request) {
-        addBarrier(copy.getNodeName(), copy.getIncarnation(), 0, request);
+    public void requestBarrier(long barrierId) {
+        addBarrier(copy.getNodeName(), copy.getIncarnation(), 0, barrierId);
     }
 
     @Override
@@ -189,37 +188,32 @@ public final class PrimaryRole implements Role {
                 : null;
     }
 
-    private void addBarrier(String nodeName, long incarnation, long sessionId, ToPrimary.BarrierRequest request) {
+    private void addBarrier(String nodeName, long incarnation, long sessionId, long barrierId) {
         PendingBarrier pending = barriersByNode.get(nodeName);
-        boolean repeated = pending != null
-                && pending.incarnation() == incarnation
-                && pending.request().barrierId() == request.barrierId();
+        boolean repeated = pending != null && pending.incarnation() == incarnation && pending.barrierId() == barrierId;
         long round = pending != null && repeated ? pending.round() : confirmation.getNextRound();
-        barriersByNode.put(nodeName, new PendingBarrier(nodeName, incarnation, sessionId, request, round));
+        barriersByNode.put(nodeName, new PendingBarrier(nodeName, incarnation, sessionId, barrierId, round));
     }
 
     /** Returns whether the barrier is finished. A replica that gets no answer asks again. */
     private boolean tryAnswerBarrier(PendingBarrier barrier) {
         Peer reader = findPeerInSession(barrier.nodeName(), barrier.incarnation(), barrier.sessionId());
-        ToPrimary.BarrierRequest request = barrier.request();
-        if (!confirmation.pollRound(barrier.round(), reader, request.witnessSessionIds())) {
+        if (!confirmation.pollRound(barrier.round(), reader)) {
             return false;
         }
-        ToReplica.BarrierPassed passed = new ToReplica.BarrierPassed(
-                request.barrierId(), writes.getHighestAcknowledgedSeqNo(), request.witnessSessionIds());
         if (barrier.nodeName().equals(copy.getNodeName())) {
-            copy.getReads().onBarrierPassed(passed);
+            copy.getReads().onBarrierPassed(barrier.barrierId(), writes.getHighestAcknowledgedSeqNo());
             return true;
         }
 
         ToReplica answer;
         if (reader != null && reader.isInSync() && group.isReconciled(reader)) {
-            answer = passed;
+            answer = new ToReplica.BarrierPassed(barrier.barrierId(), writes.getHighestAcknowledgedSeqNo());
         } else if ((reader != null && reader.isRequired())
                 || copy.getShard().isInSync(barrier.nodeName(), barrier.incarnation())) {
             return false;
         } else {
-            answer = new ToReplica.BarrierDenied(request.barrierId());
+            answer = new ToReplica.BarrierDenied(barrier.barrierId());
         }
         copy.sendMessage(barrier.nodeName(), barrier.incarnation(), barrier.sessionId(), answer);
         return true;

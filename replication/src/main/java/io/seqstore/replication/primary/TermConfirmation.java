@@ -1,6 +1,5 @@
 package io.seqstore.replication.primary;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +23,14 @@ final class TermConfirmation {
      * Returns whether every required copy has answered {@code round} or a later one, and asks those that have not.
      *
      * @param requester a copy whose request for the barrier has already confirmed its term
-     * @param witnessSessionIds the sessions that confirm their term to the requester instead
      */
-    boolean pollRound(long round, @Nullable Peer requester, List<Long> witnessSessionIds) {
+    boolean pollRound(long round, @Nullable Peer requester) {
         boolean completed = true;
         for (Peer peer : group.getPeers()) {
             PeerSession session = peer.session;
             if (peer.isRequired()
                     && !peer.equals(requester)
-                    && (session == null
-                            || (session.getConfirmedRound() < round && !witnessSessionIds.contains(session.getId())))) {
+                    && (session == null || session.getConfirmedRound() < round)) {
                 completed = false;
                 if (session != null && !session.isConfirmingTerm()) {
                     session.confirmTerm(++lastSentRound);

@@ -122,8 +122,8 @@ final class WritePipeline {
             group.findReplicatedSlots().forEachRange(this::completeReplicatedWrites);
         }
         awaitingBarrier.removeIf(write -> {
-            boolean passed = confirmation.pollRound(write.round(), null, List.of())
-                    && write.lastSeqNo() <= log.getGlobalCheckpoint();
+            boolean passed =
+                    confirmation.pollRound(write.round(), null) && write.lastSeqNo() <= log.getGlobalCheckpoint();
             if (passed) {
                 write.callback().accept(new AttemptResult.Completed(write.results()));
             }

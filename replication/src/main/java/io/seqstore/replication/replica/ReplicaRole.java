@@ -11,7 +11,6 @@ import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.SyncTimes;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.message.WitnessPayload;
 import io.seqstore.replication.range.RangeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,8 @@ public final class ReplicaRole implements Role {
     @Override
     public void onMessage(String senderNode, ShardMessage message) {
         switch (message.payload()) {
-            case ToReplica.BarrierPassed passed -> copy.getReads().onBarrierPassed(passed);
+            case ToReplica.BarrierPassed passed ->
+                copy.getReads().onBarrierPassed(passed.barrierId(), passed.highestAcknowledgedSeqNo());
             case ToReplica.BarrierDenied denied -> copy.getReads().onBarrierDenied(denied.barrierId());
             case ToReplica payload -> {
                 if (payload instanceof ToReplica.Reconcile request
@@ -73,25 +73,17 @@ public final class ReplicaRole implements Role {
                     onSessionMessage(session, payload);
                 }
             }
-            case WitnessPayload.Request request -> {
-                if (session != null) {
-                    copy.sendMessage(
-                            senderNode,
-                            message.replicaIncarnation(),
-                            session.id,
-                            new WitnessPayload.Confirmation(request.barrierId()));
-                }
-            }
-            case ToPrimary _, WitnessPayload.Confirmation _ -> {}
+            case ToPrimary _ -> {}
         }
     }
 
     @Override
-    public void requestBarrier(ToPrimary.BarrierRequest request) {
+    public void requestBarrier(long barrierId) {
         String primaryNode =
                 session != null ? session.primaryNode : copy.getShard().primaryNode();
         if (primaryNode != null && !primaryNode.equals(copy.getNodeName())) {
-            copy.sendMessage(primaryNode, copy.getIncarnation(), getSessionId(), request);
+            copy.sendMessage(
+                    primaryNode, copy.getIncarnation(), getSessionId(), new ToPrimary.BarrierRequest(barrierId));
         }
     }
 

@@ -70,7 +70,7 @@ class ShardMessageTest {
                 new ToReplica.Checkpoint(checkpoint, floor),
                 new ToReplica.Probe(first, checkpoint, floor, random.nextBoolean()),
                 new ToReplica.ConfirmTerm(first),
-                new ToReplica.BarrierPassed(first, checkpoint, List.of(second)),
+                new ToReplica.BarrierPassed(first, checkpoint),
                 new ToReplica.BarrierDenied(first),
                 new ToReplica.SnapshotOffer(bytes, first, count, "reason"),
                 new ToReplica.SnapshotChunk(first, bytes),
@@ -78,9 +78,7 @@ class ShardMessageTest {
                 new ToPrimary.Acknowledgment(ranges, checkpoint, count, new SyncTimes(count / 2, count / 3)),
                 new ToPrimary.GapReport(first, ranges, floor),
                 new ToPrimary.TermConfirmed(first),
-                new ToPrimary.BarrierRequest(first, List.of(second, first)),
-                new WitnessPayload.Request(first),
-                new WitnessPayload.Confirmation(first),
+                new ToPrimary.BarrierRequest(first),
                 new ToPrimary.ChunkRequest(first),
                 new ToPrimary.CopyFailed("reason"));
     }

@@ -27,21 +27,6 @@ enum Mutation {
     NO_TERM_CONFIRMATION("primary/TermConfirmation", "return completed;", "return true;"),
     READ_FROM_COPY_OUT_OF_SYNC(
             "primary/PrimaryRole", "reader != null && reader.isInSync() && group.isReconciled(reader)", "true"),
-    NO_WITNESS_CONFIRMATION(
-            "copy/Witnesses",
-            "return false;",
-            "return true;",
-            "ReadScenarioTest#deposedPrimaryAndItsReplicaServeNoStaleRead"),
-    COUNT_EARLIER_WITNESS_CONFIRMATION(
-            "copy/Witnesses",
-            "0L) < barrierId",
-            "0L) == 0",
-            "ReadScenarioTest#deposedPrimaryAndItsReplicaServeNoStaleRead"),
-    COUNT_EARLIER_BARRIER_ANSWER(
-            "copy/ReadQueue",
-            "barrier.id <= answer.barrierId()",
-            "true",
-            "ReadScenarioTest#lateAnswerPassesNoLaterBarrier"),
     READ_ABOVE_GLOBAL_CHECKPOINT("copy/ReadQueue", "read, version.seqNo(),", "read, -1,"),
     KEEP_READS_IN_NEW_TERM("OpenCopy", "context.getReads().restartReads();", ""),
     CONFLICT_WITH_UNSTABLE_VERSION("primary/WritePipeline", "&& write.lastSeqNo() <= log.getGlobalCheckpoint()", ""),

@@ -51,3 +51,4 @@ slow disks sooner and batch read barriers across shards".
 
 Not built: the reading replica could collect the confirmations itself, while the primary only names the required set.
 That takes two message delays on every copy and needs no clock, but departs from the design's wording.
+It was later built, measured and reverted for that reason: see [171](171-get-throughput.md).

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CopyComparison {
     private static final String SUMMARY_SEARCH = """
-            {"size":200,"sort":{"value":"desc"},"version":true,"seq_no_primary_term":true,"track_total_hits":true,"aggs":{
+            {"size":200,"sort":[{"value":"desc"},"_doc"],"version":true,"seq_no_primary_term":true,"track_total_hits":true,"aggs":{
               "groups":{"terms":{"field":"group","size":20000},"aggs":{"values":{"stats":{"field":"value"}}}},
               "tags":{"terms":{"field":"tags","size":1000},"aggs":{"latencies":{"stats":{"field":"latency"}}}},
               "owners":{"terms":{"field":"labels.owner.keyword","size":1000}},

@@ -1,5 +1,6 @@
 package io.seqstore.tests.workload;
 
+import io.seqstore.tests.model.VolumeClient;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Recorder;
@@ -95,6 +96,10 @@ public final class Workload implements AutoCloseable {
             }
             modelClients.add(model);
             startClient(group, 60, client -> model.sendNextRequest(client, selectReader()));
+        }
+        for (int group = 0; group < options.volumeClientCount; group++) {
+            VolumeClient volume = new VolumeClient(recorder, index);
+            startClient(group, 0, client -> volume.writeAndSearch(client, selectReader()));
         }
         for (RolloverClient.Target target : RolloverClient.Target.values()) {
             RolloverClient rollover = new RolloverClient(recorder, options.indexPrefix, target);

@@ -33,6 +33,7 @@ class ModelFaultIT {
         options.maxBulkSize = 20;
         options.modelClientCount = 3;
         options.modelGroupCount = 30 * ROUND_COUNT;
+        options.volumeClientCount = Integer.getInteger("faults.volumeClients", 0);
         options.snapshotLocation = "snapshots";
         TestCluster.Builder builder = TestCluster.builder(4)
                 .withHeap("256m")

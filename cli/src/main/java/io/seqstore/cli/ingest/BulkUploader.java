@@ -67,7 +67,7 @@ final class BulkUploader {
         permits.acquireUninterruptibly();
         Thread.startVirtualThread(() -> {
             try {
-                sendWithRetries(bulk);
+                sendWithRetries(new ArrayList<>(bulk));
             } catch (IOException | InterruptedException | RuntimeException e) {
                 failure = new IOException(
                         "cannot store the lines from " + bulk.getFirst().line.location() + ": " + e.getMessage(), e);

@@ -1,12 +1,12 @@
 package io.seqstore.tests.workload;
 
-import io.seqstore.tests.model.VolumeClient;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Recorder;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.model.ModelClient;
 import io.seqstore.tests.model.RolloverClient;
+import io.seqstore.tests.model.VolumeClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

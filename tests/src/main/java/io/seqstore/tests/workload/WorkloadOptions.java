@@ -51,7 +51,9 @@ public final class WorkloadOptions {
     @Option(names = "--model-groups", description = "Groups of up to 150 documents per model client.")
     public int modelGroupCount = 30;
 
-    @Option(names = "--volume-clients", description = "Clients that overwrite PREFIX-model at full speed. Needs --model-clients.")
+    @Option(
+            names = "--volume-clients",
+            description = "Clients that overwrite PREFIX-model at full speed. Needs --model-clients.")
     public int volumeClientCount;
 
     @Option(

@@ -68,6 +68,16 @@ class CommandLineIT {
     }
 
     @Test
+    void ingestNamesAnInvalidIndexOnceAndReportsAnUnparsedTimestamp() throws Exception {
+        Path file =
+                Files.writeString(directory.resolve("app.log"), "{\"@timestamp\":\"2020-01-01 00:00:00\"}\n".repeat(3));
+        assertThat(runSeqstore("ingest", urlOption, "--index=UPPER", file.toString())
+                        .requireStatus(1))
+                .containsOnlyOnce("invalid_index_name_exception")
+                .containsOnlyOnce("is not ISO 8601");
+    }
+
+    @Test
     void followPrintsEachNewDocumentOnce() throws Exception {
         Consumer<String> addDocument = second -> client.post(
                         "/followed/_doc?refresh=true", Map.of("@timestamp", "2020-01-01T00:00:" + second + "Z"))

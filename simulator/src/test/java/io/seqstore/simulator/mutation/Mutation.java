@@ -113,6 +113,12 @@ enum Mutation {
             "&& abandonedSeqNo <= log.getGlobalCheckpoint()",
             "",
             "RetryScenarioTest#primaryStampsNothingMoreWhileATimedOutWriteIsUnstable"),
+    ADMIT_BEFORE_CHECKPOINT_IS_PERSISTED(
+            "primary/PeerSession",
+            "&& peer.retainedSeqNo >= compactableSeqNo",
+            "",
+            "RetentionScenarioTest#copyIsAdmittedOnlyAfterItsCheckpointIsPersisted"),
+    COUNT_EARLIER_BARRIER_ANSWER("copy/ReadQueue", "passedBarrierId == barrierId &&", ""),
     TRUST_OLD_DISK("state/NodeRegistry", "&& command.logPosition() >= previous.logPosition", ""),
     TRUST_ABANDONED_DISK(
             "state/Command", "abandoned ?", "false ?", "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),

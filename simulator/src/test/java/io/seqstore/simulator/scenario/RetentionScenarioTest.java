@@ -127,6 +127,21 @@ class RetentionScenarioTest extends Scenario {
         assertThat(getStatus(replicaA).retentionFloor()).isZero();
     }
 
+    @Test
+    void copyIsAdmittedOnlyAfterItsCheckpointIsPersisted() {
+        overwriteWithoutReplicaA();
+        replicaA.setSyncMillis(100);
+        replicaA.startProcess();
+        cluster.runUntil("the copy is admitted", () -> isInSyncSet(replicaA));
+
+        replicaA.cutPower();
+        network.blockLink(primary.getName(), replicaA.getName());
+        replicaA.startProcess();
+        scheduler.runFor(100);
+
+        assertThat(getStatus(replicaA).globalCheckpoint()).isEqualTo(MISSED_COUNT);
+    }
+
     private void overwriteWithoutReplicaA() {
         indexDocument("a");
         scheduler.runFor(1_000);

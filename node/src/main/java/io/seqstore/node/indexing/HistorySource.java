@@ -114,6 +114,14 @@ record HistorySource(History history, Supplier<IndexMetadata> metadata) implemen
     }
 
     @Override
+    public int getLowestFieldLimit() {
+        return metadata.get().mappings().stream()
+                .mapToInt(MappingVersion::fieldLimit)
+                .min()
+                .orElseThrow();
+    }
+
+    @Override
     public Mapping getLatestMapping() {
         return MAPPINGS.get(metadata.get().getMappingJson());
     }

@@ -1,8 +1,10 @@
 package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
@@ -37,7 +39,24 @@ final class CompositeAggregator extends BucketAggregator {
             currentKey.add(null);
             if (after != null) {
                 afterKey.add(source.parseValue(after.get(source.name()), values));
+                checkAfterType(source, values, afterKey.getLast());
             }
+        }
+    }
+
+    /** A value whose type no shard has would precede or follow every key, so the request is refused. */
+    private void checkAfterType(CompositeSource source, ValueSource values, @Nullable TypedValue value) {
+        if (value == null || source.scale() != null || values.getResultFormat() == null) {
+            return;
+        }
+        FieldErrors errors = context.getShard().getFieldErrors();
+        String use = "[after] value of [" + source.name() + "] for field ["
+                + source.options().field() + "]";
+        if (value.isComparableByValue(values.getType())) {
+            errors.recordValidUse(use);
+        } else {
+            errors.recordError(
+                    use, StoreException.ofIllegalArgument(use + " must have the JSON type that it has in [after_key]"));
         }
     }
 

@@ -23,6 +23,9 @@ public interface OperationSource {
 
     Mapping getLatestMapping();
 
+    /** Returns the lowest {@link IndexingRules#fieldLimit} of all mapping versions. */
+    int getLowestFieldLimit();
+
     /** Returns the shard's first dynamic fields, including all whose operations no longer exist. */
     List<DynamicField> getRecordedFields();
 }

@@ -64,6 +64,7 @@ final class RangeIndexer {
             if (assumedCount == fields.size()) {
                 fields = result.dynamicFields;
             } else if (result.dynamicFields.size() > assumedCount
+                    || assumedCount >= source.getLowestFieldLimit()
                     || !DynamicField.isIndependentSuffix(fields, assumedCount)) {
                 // The part would have been indexed differently with the fields that its predecessors added.
                 deleteFiles(result.segments);

@@ -3,6 +3,7 @@ package io.seqstore.search.index;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.lucene.util.IOUtils;
@@ -14,6 +15,10 @@ final class SegmentReferences implements Closeable {
     SegmentLeaf addReference(SegmentLeaf segment) {
         references.add(segment);
         return segment;
+    }
+
+    List<SegmentLeaf> getSegments() {
+        return List.copyOf(references);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.StoreException;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.MergeSelector;
 import io.seqstore.search.index.segment.SegmentInfo;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,14 +107,16 @@ public final class ShardIndex implements Closeable {
         }
         RangeRequest range = new RangeRequest(getIndexedSeqNo() + 1, toSeqNo, getDynamicFields());
         try (SegmentReferences references = new SegmentReferences()) {
-            appendSegments(rangeIndexer.indexRange(range, threadCount, remotes, references), toSeqNo, references);
+            RangeIndexer.Result result =
+                    buildSegments(references, () -> rangeIndexer.indexRange(range, threadCount, remotes, references));
+            appendSegments(result, toSeqNo, references);
         }
     }
 
     /** Builds segments for another copy, from history that is not compacted in the range. This index does not change. */
     public ExportedSegments<IndexedRange> buildRange(RangeRequest request) throws IOException {
         try (SegmentReferences references = new SegmentReferences()) {
-            RangeIndexer.Result result = rangeIndexer.indexPart(request, references);
+            RangeIndexer.Result result = buildSegments(references, () -> rangeIndexer.indexPart(request, references));
             rangeIndexer.deleteFiles(result.segments());
             IndexedRange range = new IndexedRange(
                     request.firstSeqNo(),
@@ -185,6 +189,17 @@ public final class ShardIndex implements Closeable {
     @Override
     public void close() throws IOException {
         store.close();
+    }
+
+    /** A build that lacks a mapping version is retried without reopening the index, so it must leave no file. */
+    private RangeIndexer.Result buildSegments(SegmentReferences references, IOSupplier<RangeIndexer.Result> build)
+            throws IOException {
+        try {
+            return build.get();
+        } catch (StoreException e) {
+            rangeIndexer.deleteFiles(references.getSegments());
+            throw e;
+        }
     }
 
     private void appendSegments(RangeIndexer.Result added, long maxSeqNo, SegmentReferences references)

@@ -68,12 +68,18 @@ public record TypedValue(ValueType type, long number, BytesRef bytes) implements
         return type.toDouble(number);
     }
 
+    /** Returns false if the types alone decide the order of this value and one of {@code otherType}. */
+    public boolean isComparableByValue(ValueType otherType) {
+        return type == otherType
+                || (type.compareTo(ValueType.BOOLEAN) < 0 && otherType.compareTo(ValueType.BOOLEAN) < 0);
+    }
+
     @Override
     public int compareTo(TypedValue other) {
         if (type == other.type) {
             return type.isBinary() ? bytes.compareTo(other.bytes) : Long.compare(number, other.number);
         }
-        if (type.compareTo(ValueType.BOOLEAN) >= 0 || other.type.compareTo(ValueType.BOOLEAN) >= 0) {
+        if (!isComparableByValue(other.type)) {
             return type.compareTo(other.type);
         }
         return Double.isFinite(toDouble()) && Double.isFinite(other.toDouble())

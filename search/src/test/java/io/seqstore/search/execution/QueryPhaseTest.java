@@ -241,6 +241,103 @@ class QueryPhaseTest {
         assertRefused(body, 400, expectedReason);
     }
 
+    @Test
+    void sortsOnANestedFieldOnlyIfItsParentIncludesIt() throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory().addMapping(Mapping.parse("""
+                {"properties":{"hidden":{"type":"nested"},"included":{"type":"nested","include_in_parent":true}}}"""));
+        shard.index("a", "{'hidden':[{'value':1}],'included':[{'value':2}]}".replace('\'', '"'));
+
+        assertRefused("{'sort':'hidden.value'}", 400, "[hidden.value] requires the [nested] option");
+        assertThat(runSearch("{'sort':'included.value'}").getHits())
+                .extracting(hit -> hit.sortValues()[0].number())
+                .containsExactly(2L);
+    }
+
+    /** A window that holds every match has no bottom hit, so it skips nothing. */
+    @Test
+    void skipsNoHitAmongTiesAndMissingValues() throws IOException {
+        Random random = new Random(1);
+        for (int shardIndex = 0; shardIndex < 3; shardIndex++) {
+            TestIndex shard = addShard();
+            for (int id = 0; id < 1200; id++) {
+                boolean hasValues = id / 300 != shardIndex;
+                String name = hasValues ? selectOne(random, "null", "'a'", "'c'", "['b','d']") : "null";
+                String count =
+                        hasValues ? selectOne(random, "null", "1", "[0,3]", shardIndex == 1 ? "1.5" : "2") : "null";
+                shard.index(
+                        "id-" + id,
+                        "{'name':%s,'count':%s,'tag':'t%d'}"
+                                .formatted(name, count, id % 40)
+                                .replace('\'', '"'));
+                if (id % 300 == 299) {
+                    shard.acquireView().close();
+                }
+            }
+        }
+        for (int round = 0; round < 200; round++) {
+            String sort = IntStream.rangeClosed(0, random.nextInt(2))
+                    .mapToObj(_ -> "{'%s':{'order':'%s','missing':'%s'}}"
+                            .formatted(
+                                    selectOne(random, "name.keyword", "count", "tag.keyword"),
+                                    selectOne(random, "asc", "desc"),
+                                    selectOne(random, "_first", "_last", "1")))
+                    .collect(Collectors.joining(","));
+            String body = "{'size':%d,'sort':[" + sort + "],'query':"
+                    + selectOne(random, "null", "{'prefix':{'tag':'t1'}}") + "}";
+            QueryResult complete = runSearch(body.formatted(4000));
+            int size = 1 + random.nextInt(1 + random.nextInt(900));
+            QueryResult limited = runSearch(body.formatted(size));
+
+            assertThat(limited.getTotalHits())
+                    .as(body)
+                    .isEqualTo(complete.getHits().size());
+            assertThat(listAddresses(limited))
+                    .as(body)
+                    .isEqualTo(listAddresses(complete).subList(0, size));
+        }
+    }
+
+    private static String selectOne(Random random, String... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    private static List<String> listAddresses(QueryResult result) {
+        return result.getHits().stream()
+                .map(hit -> hit.shardIndex() + ":" + hit.document())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1            | '1'
+            1.5          | '1.5'
+            false        | 'false'
+            '2024-01-01' | '2024-01-01'
+            true         | 1
+            """)
+    void refusesACompositeAfterValueOfAnotherType(String value, String after) throws IOException {
+        addShard("{'value':" + value + "}");
+        addShard("{'other':1}");
+        assertRefused("{'aggs':{'page':" + createComposite(after) + "}}", 400, "[after] value of [key]");
+    }
+
+    @Test
+    void continuesACompositeAcrossShardsWhoseTypesDiffer() throws IOException {
+        addShard("{'value':1}", "{'value':2.5}");
+        addShard("{'value':false}", "{'value':true}");
+        assertThat(runAggregation("null", createComposite("1")).get("buckets"))
+                .extracting(bucket -> bucket.at("/key/key").asText())
+                .containsExactly("2.5", "false", "true");
+        assertThat(runAggregation("null", createComposite("false")).get("buckets"))
+                .extracting(bucket -> bucket.at("/key/key").asText())
+                .containsExactly("true");
+    }
+
+    private static String createComposite(String after) {
+        return "{'composite':{'sources':[{'key':{'terms':{'field':'value'}}}],'after':{'key':" + after + "}}}";
+    }
+
     private void assertRefused(String body, int expectedStatus, String expectedReason) {
         assertThatThrownBy(() -> renderAggregations(runSearch(body)))
                 .hasMessageContaining(expectedReason)

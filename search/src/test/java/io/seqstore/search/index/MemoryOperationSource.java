@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
@@ -32,6 +33,7 @@ public final class MemoryOperationSource implements OperationSource {
     private final Map<String, Long> liveSeqNos = new HashMap<>();
     private final Set<Long> droppedSeqNos = new HashSet<>();
     private List<DynamicField> recordedFields = List.of();
+    private long maxAvailableMappingVersion = Long.MAX_VALUE;
 
     public MemoryOperationSource(String mappingJson) {
         addMapping(Mapping.parse(mappingJson));
@@ -43,6 +45,11 @@ public final class MemoryOperationSource implements OperationSource {
 
     public void addRules(IndexingRules newRules) {
         rules.add(newRules);
+    }
+
+    /** Makes later versions fail, as on a node whose metadata trails its history. */
+    public void setMaxAvailableMappingVersion(long mappingVersion) {
+        maxAvailableMappingVersion = mappingVersion;
     }
 
     /** Drops every superseded version and tombstone, and records {@code fields} as compaction does. */
@@ -126,7 +133,15 @@ public final class MemoryOperationSource implements OperationSource {
 
     @Override
     public IndexingRules getRules(long mappingVersion) {
+        if (mappingVersion > maxAvailableMappingVersion) {
+            throw StoreException.ofUnavailableShard("mappingVersion=" + mappingVersion + " is unavailable");
+        }
         return rules.get((int) mappingVersion);
+    }
+
+    @Override
+    public int getLowestFieldLimit() {
+        return rules.stream().mapToInt(IndexingRules::fieldLimit).min().orElseThrow();
     }
 
     @Override

@@ -125,6 +125,39 @@ class ShardIndexTest {
         }
     }
 
+    @Test
+    void indexesAKnownFieldInEveryPartAfterTheLimitIsLowered() throws IOException {
+        history.appendOperation("first", "{\"known\":1}");
+        history.addRules(new IndexingRules(Mapping.EMPTY, 0, false));
+        for (int number = 1; number < 3_000; number++) {
+            history.appendOperation("id" + number, "{\"known\":1}");
+        }
+        try (ShardIndex index = openIndex("copy")) {
+            index.indexOperations(history.getMaxSeqNo(), 4, List.of());
+
+            assertThat(countDocumentsByField(index)).containsExactly("known#long=3000");
+        }
+    }
+
+    @Test
+    void leavesNoFileWhileAMappingVersionIsMissing() throws IOException {
+        appendOperations(20_000);
+        history.addMapping(Mapping.EMPTY);
+        long lastSeqNo = appendOperations(100);
+        history.setMaxAvailableMappingVersion(0);
+        try (ShardIndex index = openIndex("copy")) {
+            assertThatThrownBy(() -> index.indexOperations(lastSeqNo)).hasMessageContaining("mappingVersion=1");
+            assertThat(listFiles("copy")).isEmpty();
+            assertThatThrownBy(() -> index.buildRange(new RangeRequest(0, lastSeqNo, List.of())))
+                    .hasMessageContaining("mappingVersion=1");
+            assertThat(listFiles("copy")).isEmpty();
+
+            history.setMaxAvailableMappingVersion(1);
+            index.indexOperations(lastSeqNo);
+            assertLiveDocuments(index);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void rebuildsTheSameFieldsFromCompactedHistory(boolean singleShard) throws IOException {

@@ -29,6 +29,9 @@ import org.junit.jupiter.api.TestInfo;
 class SearchIndexIT {
     private static final String LARGE_BATCHES = "large-batches";
 
+    /** Other tests must detect damage without the scrub. */
+    private static final String FREQUENT_SCRUB = "frequent-scrub";
+
     private final Random random = new Random(1);
     private final Map<Integer, Integer> valuesById = new HashMap<>();
     private final List<String> replicas = new ArrayList<>();
@@ -42,7 +45,7 @@ class SearchIndexIT {
                 .withSetting("cluster.rebalance.delay", "-1")
                 .withSetting("indexing.memory_limit", largeBatches ? "1gb" : "1mb")
                 .withSetting("indexing.max_delay", largeBatches ? "1h" : "1s")
-                .withSetting("storage.scrub.interval", "500ms")
+                .withSetting("storage.scrub.interval", test.getTags().contains(FREQUENT_SCRUB) ? "500ms" : "1h")
                 .start();
         cluster.getClient()
                 .put("/logs", "{\"settings\":{\"number_of_shards\":1}}")
@@ -124,6 +127,7 @@ class SearchIndexIT {
     }
 
     @Test
+    @Tag(FREQUENT_SCRUB)
     void scrubRebuildsAnIndexThatNoSearchReads() throws Exception {
         writeDocuments(1);
         cluster.getClient().post("/logs/_forcemerge").requireSuccess();

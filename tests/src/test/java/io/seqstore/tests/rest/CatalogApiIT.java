@@ -49,6 +49,16 @@ class CatalogApiIT extends SharedCluster {
     }
 
     @Test
+    void keepsTheFirstDynamicTypeOfASingleShard() {
+        first.sendRequest("PUT /single {'settings':{'number_of_shards':1}}");
+        first.sendRequest("POST /single/_doc {'mixed':1}");
+        first.sendRequest("POST /single/_doc {'mixed':1.5}");
+        String update = "PUT /single/_mapping {'properties':{'mixed':{'type':'%s'}}}";
+        second.checkError(update.formatted("float"), 400, "from type [long] to [float]");
+        second.sendRequest(update.formatted("long"));
+    }
+
+    @Test
     void mapsDataStreamTimestampAsDate() {
         first.sendRequest("POST /logs-epoch-default/_doc {'@timestamp':1710063000000}");
         first.sendRequest("POST /logs-epoch-default/_doc?refresh=true {'@timestamp':'2024-03-10T09:30:00Z'}");

@@ -75,6 +75,11 @@ final class Corpus implements OperationSource {
     }
 
     @Override
+    public int getLowestFieldLimit() {
+        return getRules(0).fieldLimit();
+    }
+
+    @Override
     public Mapping getLatestMapping() {
         return mapping;
     }

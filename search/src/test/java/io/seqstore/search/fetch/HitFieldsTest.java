@@ -1,0 +1,58 @@
+package io.seqstore.search.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MappingVersion;
+import io.seqstore.search.index.SearchView;
+import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.query.FieldErrors;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HitFieldsTest {
+    private static final String MAPPING = """
+            {"properties":{"spans":{"type":"nested","properties":{"events":{"type":"nested"}}}}}""";
+    private static final String SOURCE = """
+            {"id":1,"spans":[{"id":2,"events":[{"code":3},{"code":[4,5]}]},{"peer":{"port":6}},{"id":7}]}""";
+    private static final IndexMetadata INDEX =
+            new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of(new MappingVersion(MAPPING, 1000)));
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ["id","spans.id"]     | {"id":[1],"spans":[{"id":[2]},{"id":[7]}]}
+            ["spans.peer.port"]   | {"spans":[{"peer.port":[6]}]}
+            ["spans.events.code"] | {"spans":[{"events":[{"code":[3]},{"code":[4,5]}]}]}
+            ["spans.*"]           | {"spans":[{"id":[2],"events":[{"code":[3]},{"code":[4,5]}]},{"peer.port":[6]},{"id":[7]}]}
+            ["spans.absent"]      | {}
+            """)
+    void groupsFieldsByNestedObject(String patterns, String expectedJson) throws IOException {
+        FetchOptions options =
+                FetchOptions.parse(new JsonFields("search", Json.MAPPER.readTree("{\"fields\":" + patterns + "}")));
+        try (TestIndex shard = new TestIndex(directory, MAPPING)) {
+            shard.index("a", SOURCE);
+            try (SearchView view = shard.acquireView();
+                    SearchTask task = new SearchTask(new SearchTask.Budget(10 << 20), Duration.ofMinutes(1));
+                    QueryContext context = new QueryContext(view, INDEX, List::of, 0, task, new FieldErrors())) {
+                JsonNode fields = new HitFields(options, context).readFields(0, Json.MAPPER.readTree(SOURCE));
+
+                assertThat(fields.toString()).isEqualTo(expectedJson);
+            }
+        }
+    }
+}

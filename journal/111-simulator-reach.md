@@ -26,7 +26,7 @@ Seeds are those of the simulator at the time.
 | 3095 (3 in 10,000) | An idle replica never released its history. | A delayed message carried an older retention floor. | A floor counts only with a higher checkpoint or probe id. |
 | 2129 | A shard refused writes although a node was free. | The controller's clock had moved back, which extended the 5 s wait for the absent node by as much. | Such an absence starts again. |
 | 100018663 (2 in 25,000) | A forced promotion left the shard without a primary. | The node was still deleting its previous copy, and reported the new one as unusable. | It does not report files that it is about to create. |
-| 101207000 (8 in 400,000) | A power loss made a copy corrupt. | The WAL's unsynced end marker covered the first stamp of the next sector. With the next frame torn inside that sector, both stamps were valid. A disk with atomic sectors cannot do that. | The marker leaves the stamp alone. The disk model is unchanged. |
+| 101207000 (8 in 400,000, of which 4 were traced) | A power loss made a copy corrupt. | The WAL's unsynced end marker covered the first stamp of the next sector. With the next frame torn inside that sector, both stamps were valid. A disk with atomic sectors cannot do that. | The marker leaves the stamp alone. The disk model is unchanged. |
 
 The tests on real processes found a fifth first: a retry answered an item from the version that a later item of the same bulk
 had written. With the check of item order, 1 seed in 80 finds it.
@@ -36,9 +36,13 @@ Failures that were the simulator's own or a limit:
 | Seeds | Cause | Change |
 |---|---|---|
 | 58 | An image of a disk that had been erased without a last position report, which is undetectable. | Erasing a disk discards its images, as it did before. |
+| 102015968 | A recreated WAL kept its disk id, so an image from before it looked current. In a server it gets a new id. | The simulator uses the storage's id, with a new salt at each start. |
 | 619, 100020843 | The harness did not expect a deleted index, or two changes of primary in one log entry. | It does. |
 | 5624, 100007138, 100018110 | The simulated operator did not restart a failed last copy. | It does. Before, every node with a reported corruption was restarted. |
 | 5 in 400,000 | A forced promotion kept a rolled-back write with a generated id together with its retry. | Exempt for requests from before the promotion, and listed in `docs/guarantees.md`. Nothing after a forced promotion was checked before. |
+
+A second reading found none of these changes weaker than the earlier simulator. It noted that a lower replica count now also
+lowers `index.min_in_sync_copies`; before, the controller refused a count below that minimum.
 
 Three regression tests named a seed, which proves nothing once the simulator changes. Two became scenarios, each with a
 mutation that restores its bug. The third is covered by `LastFrameTest`.

@@ -27,7 +27,7 @@ public final class SimulatedNode {
     private MemoryDisk disk = new MemoryDisk();
     private final List<DiskImage> diskImages = new ArrayList<>();
     private long diskIncarnation;
-    private int diskGeneration;
+    private int startCount;
 
     private @Nullable NodeProcess process;
     private long highestDurablePosition;
@@ -73,8 +73,8 @@ public final class SimulatedNode {
         }
         scheduler.traceEvent(name, "starts");
         try {
-            NodeStorage storage = NodeStorage.open(disk, Path.of("/data"), StorageConfig.ofTiny());
-            process = new NodeProcess(cluster, this, storage, name + "-disk-" + diskGeneration);
+            NodeStorage storage = NodeStorage.open(disk, Path.of("/data"), createStorageConfig());
+            process = new NodeProcess(cluster, this, storage, Long.toHexString(storage.getDiskId()));
         } catch (ProcessCrash _) {
             cutPower();
         } catch (IOException failure) {
@@ -131,7 +131,7 @@ public final class SimulatedNode {
     public void eraseDisk() {
         endProcess("loses its disk");
         cluster.getCoverage().countState(Coverage.State.EMPTY_DISK);
-        diskGeneration++;
+
         diskImages.clear();
         replaceDisk(new DiskImage(new MemoryDisk(), 0));
     }
@@ -259,6 +259,22 @@ public final class SimulatedNode {
         if (process != null) {
             process.runOnHost(action);
         }
+    }
+
+    /** Each new log gets another salt, and so another disk id, as in a server. */
+    private StorageConfig createStorageConfig() {
+        StorageConfig tiny = StorageConfig.ofTiny();
+        return new StorageConfig(
+                tiny.walBytes(),
+                ++startCount,
+                tiny.heapBytes(),
+                tiny.segmentWriteBytes(),
+                tiny.segmentBytes(),
+                tiny.minCompactionOperationCount(),
+                tiny.requiresDerivedData(),
+                tiny.walSyncInterval(),
+                tiny.scrubInterval(),
+                tiny.scrubBytesPerSecond());
     }
 
     private void replaceDisk(DiskImage image) {

@@ -27,7 +27,7 @@ final class ServerCommand implements Callable<Integer> {
                 configurationFile == null ? new HashMap<>() : ConfigurationFile.readSettings(configurationFile);
         values.putAll(overrides);
         ServerSupervisor supervisor = new ServerSupervisor(new Settings(values));
-        Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopServer, "shutdown"));
+        Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopBeforeExit, "shutdown-hook"));
         // A healthy process ends through a signal, which runs the hook.
         System.err.println("the node cannot continue: " + supervisor.superviseServer());
         return 1;

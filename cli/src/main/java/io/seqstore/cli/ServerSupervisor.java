@@ -1,8 +1,10 @@
 package io.seqstore.cli;
 
 import io.seqstore.common.settings.Settings;
+import io.seqstore.node.shard.DataNodeSettings;
 import io.seqstore.rest.Server;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +22,8 @@ final class ServerSupervisor {
 
     /** Each restart doubles the interval up to this limit, and each check without an I/O error halves it. */
     private static final long MAX_CHECK_INTERVAL_MILLIS = 300_000;
+
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(20);
 
     private final Settings settings;
     private volatile Server server;
@@ -62,7 +66,19 @@ final class ServerSupervisor {
         }
     }
 
-    synchronized void stopServer() {
+    /** Gives up on a slow or stuck disk, since recovery from the WAL needs none of the final flushes. */
+    void stopBeforeExit() {
+        Duration timeout = settings.get(DataNodeSettings.HANDOFF_TIMEOUT).plus(CLOSE_TIMEOUT);
+        try {
+            if (!Thread.ofPlatform().name("shutdown").start(this::stopServer).join(timeout)) {
+                LOGGER.warn("exiting before all files are flushed, because stopping took over {} s", timeout.toSeconds());
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private synchronized void stopServer() {
         if (running) {
             running = false;
             server.close();

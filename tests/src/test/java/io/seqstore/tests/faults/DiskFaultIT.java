@@ -78,6 +78,17 @@ class DiskFaultIT {
         }
     }
 
+    @Test
+    void exitsOnSigtermAlthoughTheDiskIsSlow() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            String node = scenario.findPrimaryNode();
+            scenario.injectFault(new Fault.SlowDisk(10_000), node);
+            scenario.stopNode(node);
+            scenario.recoverCluster();
+            scenario.checkPromises();
+        }
+    }
+
     private static void restartNode(FaultScenario scenario, String node) throws Exception {
         scenario.waitForWrites();
         scenario.killNodes(node);

@@ -71,7 +71,8 @@ final class ServerSupervisor {
         Duration timeout = settings.get(DataNodeSettings.HANDOFF_TIMEOUT).plus(CLOSE_TIMEOUT);
         try {
             if (!Thread.ofPlatform().name("shutdown").start(this::stopServer).join(timeout)) {
-                LOGGER.warn("exiting before all files are flushed, because stopping took over {} s", timeout.toSeconds());
+                LOGGER.warn(
+                        "exiting before all files are flushed, because stopping took over {} s", timeout.toSeconds());
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -27,7 +27,6 @@ The first idea for `after` was to coerce the value to the field's type, as Elast
 
 ## Left unchanged, from reading only
 
-- `composite` never reuses the number of an evicted bucket. Descending order over many ascending keys therefore needs memory per key instead of per `size`, and can end in status 429.
 - A primary's indexing thread waits for its delegated parts, so a paused replica costs it a 2 s timeout, which can repeat 3 s later.
 - A search on a returning copy can wait behind that copy's queued recovery task, which is paused for up to 20 s during catch-up.
 - Failover, file copy and forced promotion during a delegated build were checked by reading, not by a new test.

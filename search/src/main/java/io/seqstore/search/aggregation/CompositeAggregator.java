@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.query.SegmentMatches;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.Column;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the lowest {@code size} keys. The highest kept key only decreases, so an evicted key never returns and counts are exact. */
 final class CompositeAggregator extends BucketAggregator {
+    /** Sub-aggregators cannot free the state of an evicted bucket. */
+    private static final int MAX_EVICTED_BUCKET_COUNT = 1024;
+
+    private static final int UNASSIGNED_BUCKET = -1;
+    private static final long MAX_CACHED_TERM_BYTES = 2 << 20;
+
     private final CompositeAggregation aggregation;
     private final List<SourceReader> readers = new ArrayList<>();
     private final NavigableMap<List<@Nullable TypedValue>, Integer> bucketsByKey;
@@ -26,6 +33,8 @@ final class CompositeAggregator extends BucketAggregator {
     private final List<@Nullable TypedValue> currentKey = new ArrayList<>();
     private int bucketCount;
     private int stepCount;
+    /** The first document of the open segment that only selected keys and has not been counted, or -1. */
+    private int firstDeferredDocument = -1;
 
     CompositeAggregator(CompositeAggregation aggregation, AggregationContext context) throws IOException {
         super(aggregation.children(), context, true);
@@ -67,6 +76,22 @@ final class CompositeAggregator extends BucketAggregator {
         }
     }
 
+    /** After many evictions, one pass selects the segment's keys and a second one fills only their buckets. */
+    @Override
+    public void collectSegment(SegmentMatches matches) throws IOException {
+        matches.forEachBatch(batch -> {
+            if (firstDeferredDocument < 0 && bucketCount - aggregation.size() >= MAX_EVICTED_BUCKET_COUNT) {
+                firstDeferredDocument = batch.documents[0];
+            }
+            collectBatch(batch);
+        });
+        int start = firstDeferredDocument;
+        firstDeferredDocument = -1;
+        if (start >= 0) {
+            matches.forEachBatch(start, matches.getSegment().reader().maxDoc(), this::collectBatch);
+        }
+    }
+
     @Override
     void assignKeys(DocumentBatch batch) throws IOException {
         for (SourceReader reader : readers) {
@@ -99,21 +124,26 @@ final class CompositeAggregator extends BucketAggregator {
                 addCombinations(batch, position, length + 1);
             }
         } else if (afterComparison > 0) {
-            addDocument(batch, position, getOrCreateBucket());
+            addCurrentKey(batch, position);
         }
     }
 
-    private int getOrCreateBucket() {
+    private void addCurrentKey(DocumentBatch batch, int position) throws IOException {
         Integer bucket = bucketsByKey.get(currentKey);
-        if (bucket != null) {
-            return bucket;
+        if (bucket == null) {
+            bucketsByKey.put(new ArrayList<>(currentKey), UNASSIGNED_BUCKET);
+            if (bucketsByKey.size() > aggregation.size()) {
+                context.reserveBytes(-estimateKeyBytes(bucketsByKey.pollLastEntry().getKey()));
+            }
+            context.reserveBytes(estimateKeyBytes(currentKey));
         }
-        bucketsByKey.put(new ArrayList<>(currentKey), bucketCount);
-        if (bucketsByKey.size() > aggregation.size()) {
-            context.reserveBytes(-estimateKeyBytes(bucketsByKey.pollLastEntry().getKey()));
+        if (firstDeferredDocument < 0) {
+            if (bucket == null || bucket == UNASSIGNED_BUCKET) {
+                bucket = bucketCount++;
+                bucketsByKey.replace(currentKey, bucket);
+            }
+            addDocument(batch, position, bucket);
         }
-        context.reserveBytes(estimateKeyBytes(currentKey));
-        return bucketCount++;
     }
 
     private static long estimateKeyBytes(List<@Nullable TypedValue> key) {
@@ -173,8 +203,10 @@ final class CompositeAggregator extends BucketAggregator {
             TypedValue term = termsByOrdinal[ordinal];
             if (term == null) {
                 term = TypedValue.ofBytes(type, BytesRef.deepCopyOf(column.lookUpOrdinal(ordinal)));
-                reserveTermBytes(80L + term.bytes().length);
-                termsByOrdinal[ordinal] = term;
+                if (termBytes < (long) Long.BYTES * termsByOrdinal.length + MAX_CACHED_TERM_BYTES) {
+                    reserveTermBytes(80L + term.bytes().length);
+                    termsByOrdinal[ordinal] = term;
+                }
             }
             return term;
         }

@@ -334,6 +334,25 @@ class QueryPhaseTest {
                 .containsExactly("true");
     }
 
+    /** Each key evicts a bucket. The keys restart in the middle of the shard, so the kept buckets receive later documents. */
+    @ParameterizedTest
+    @CsvSource({"number", "name.keyword"})
+    void boundsCompositeMemoryOverAscendingKeys(String field) throws IOException {
+        addShard(IntStream.range(0, 120_000)
+                .mapToObj(id -> "{'number':%1$d,'name':'%1$d','id':%2$d}".formatted(100_000 + id % 60_000, id))
+                .toArray(String[]::new));
+
+        JsonNode result = runAggregation(
+                "{'range':{'id':{'lt':119999}}}",
+                "{'composite':{'size':3,'sources':[{'key':{'terms':{'order':'desc','field':'" + field
+                        + "'}}}]},'aggs':{'sum':{'sum':{'field':'id'}},'median':{'percentiles':{'field':'id'}}}}");
+
+        assertThat(result.get("buckets"))
+                .extracting(bucket -> bucket.at("/key/key").asText() + " " + bucket.get("doc_count") + " "
+                        + bucket.at("/sum/value").asLong())
+                .containsExactly("159999 1 59999", "159998 2 179996", "159997 2 179994");
+    }
+
     private static String createComposite(String after) {
         return "{'composite':{'sources':[{'key':{'terms':{'field':'value'}}}],'after':{'key':" + after + "}}}";
     }

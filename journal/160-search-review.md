@@ -32,7 +32,21 @@ aggregation and fetch option. Expensive requests went to three nodes with 256 MB
 - A quoted date in a query string ignores `time_zone`.
 - `exists` does not match an empty text, and `missing` on an object counts every document.
 
-## Left
+## Scroll retries
 
-A scroll page is still lost if `filter_path` or `pretty` gets a 429 while reformatting it, or if the connection fails. A page number in the scroll id would make retries
-safe, but a client that keeps sending its first id would then loop for ever.
+The first fix rewound only after a failure to render. A page was still lost if `filter_path` got a 429, if the forwarded response was lost, or if the
+client's connection failed.
+
+| Option | Outcome |
+|---|---|
+| A page index in every id | Retries are safe, but a client that keeps sending its first id loops for ever. |
+| One id, and a rewind after each failure that a node observes | A response that is lost after a successful socket write skips its page. |
+| Both: later ids name their page, and the first id advances unless a loss was reported | Chosen. `ScrollRetryIT` covers it. |
+
+A retry of the first id after an unobserved loss cannot be told from a request for the next page. It is detected only if the client then sends a later id.
+
+## Evicted `composite` buckets
+
+Descending order over 60,000 ascending keys exceeded a 10 MB budget with a `size` of 3, because sub-aggregators keep the state of evicted buckets.
+Reusing bucket numbers would need a reset in every aggregator. Instead, after 1,024 evictions each segment is read twice: first to select keys, then to
+fill their buckets. The cache of a segment's terms also grew per key, and is now limited to 2 MB.

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,12 +28,23 @@ public final class Scrolls {
     private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(5);
     private static final String ALL_SCROLLS = "_all";
 
+    /**
+     * The JSON response for one page.
+     *
+     * @param lossReporter must be called if {@code body} does not reach the client. Its result fails unless a retry is safe.
+     */
+    public record Page(byte[] body, Supplier<CompletableFuture<?>> lossReporter) {}
+
     private static final class Scroll {
         final DistributedSearch search;
         /** Holds the heap reservation of the request body. */
         final SearchTask reservation;
 
         final AtomicBoolean inUse = new AtomicBoolean();
+        final ScrollCursor cursor = new ScrollCursor();
+        /** The page that {@link #search} returns next. Guarded by {@link #inUse}. */
+        long nextPageIndex = 1;
+
         volatile Duration keepAlive;
         volatile long lastUseNanos = System.nanoTime();
 
@@ -68,11 +80,12 @@ public final class Scrolls {
             message.respond(new WireWriter().writeCollection(indexNames, (name, writer) -> writer.writeString(name)));
         });
         SearchMessage.CLEAR_SCROLL.registerHandler(peers, message -> {
-            String scrollId = message.getPayload().readString();
-            Collection<String> scrollIds = scrollId.equals(ALL_SCROLLS) ? scrolls.keySet() : List.of(scrollId);
-            message.respond(new WireWriter().writeVarInt((int)
-                    scrollIds.stream().filter(this::removeScroll).count()));
+            String key = message.getPayload().readString();
+            Collection<String> keys = key.equals(ALL_SCROLLS) ? scrolls.keySet() : List.of(key);
+            message.respond(new WireWriter()
+                    .writeVarInt((int) keys.stream().filter(this::removeScroll).count()));
         });
+        SearchMessage.REPORT_LOST_PAGE.registerHandler(peers, this::handleLostPage);
     }
 
     static void validateKeepAlive(Duration keepAlive) {
@@ -90,110 +103,143 @@ public final class Scrolls {
         }
         SearchTask reservation = taskFactory.get();
         reservation.reserveBytes(heapBytes);
-        String scrollId = UUID.randomUUID() + "_" + peers.getLocalNodeName();
-        scrolls.put(scrollId, new Scroll(search, reservation, keepAlive));
-        return scrollId;
+        String key = UUID.randomUUID().toString();
+        scrolls.put(key, new Scroll(search, reservation, keepAlive));
+        return new ScrollId(1, key, peers.getLocalNodeName()).toString();
     }
 
     /** Returns the indices that a scroll reads, or none if it is not open. Blocks. */
     public List<String> listIndexNames(String scrollId) {
-        String nodeName = parseCoordinatorName(scrollId);
-        if (!peers.isReachable(nodeName)) {
+        ScrollId id = ScrollId.parse(scrollId);
+        if (!peers.isReachable(id.coordinatorName())) {
             throw SearchContexts.createMissingError(scrollId);
         }
         return SearchMessage.LIST_SCROLL_INDICES
-                .sendRequest(peers, nodeName, new WireWriter().writeString(scrollId), CONTROL_TIMEOUT)
+                .sendRequest(peers, id.coordinatorName(), new WireWriter().writeString(id.key()), CONTROL_TIMEOUT)
                 .join()
                 .readList(WireReader::readString);
     }
 
-    /** Returns the JSON response for the next page. A null {@code keepAlive} keeps the previous value. */
-    public CompletableFuture<byte[]> continueScroll(
+    /** Returns the page that {@link ScrollCursor} selects. A null {@code keepAlive} keeps the previous value. */
+    public CompletableFuture<Page> continueScroll(
             String scrollId, @Nullable Duration keepAlive, boolean totalAsNumber) {
         if (keepAlive != null) {
             validateKeepAlive(keepAlive);
         }
-        String nodeName = parseCoordinatorName(scrollId);
+        ScrollId id = ScrollId.parse(scrollId);
+        long requestId = ThreadLocalRandom.current().nextLong();
         WireWriter payload = new WireWriter()
                 .writeString(scrollId)
+                .writeLong(requestId)
                 .writeSignedVarLong(keepAlive == null ? -1 : keepAlive.toMillis())
                 .writeBoolean(totalAsNumber);
         try (SearchTask task = taskFactory.get()) {
             task.reserveBytes(0); // Once the page has been read, it can no longer be refused.
             return SearchMessage.CONTINUE_SCROLL
-                    .sendRequest(peers, nodeName, payload, task.getRemainingTime())
-                    .thenApply(WireReader::readByteArray);
+                    .sendRequest(peers, id.coordinatorName(), payload, task.getRemainingTime())
+                    .thenApply(reader -> new Page(reader.readByteArray(), () -> reportLostPage(id, requestId, true)))
+                    .exceptionallyCompose(failure -> reportLostPage(id, requestId, false)
+                            .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+        }
+    }
+
+    /** Fails with status 404, which clients do not retry, unless a retry with {@code id} returns the lost page. */
+    private CompletableFuture<?> reportLostPage(ScrollId id, long requestId, boolean wasPageReceived) {
+        if (!id.isFirst()) {
+            return CompletableFuture.completedFuture(id);
+        }
+        WireWriter payload =
+                new WireWriter().writeString(id.key()).writeLong(requestId).writeBoolean(wasPageReceived);
+        return SearchMessage.REPORT_LOST_PAGE
+                .sendRequest(peers, id.coordinatorName(), payload, CONTROL_TIMEOUT)
+                .exceptionally(_ -> {
+                    throw SearchContexts.createMissingError(id.toString());
+                });
+    }
+
+    private void handleLostPage(InboundMessage message) {
+        WireReader reader = message.getPayload();
+        String key = reader.readString();
+        long requestId = reader.readLong();
+        boolean wasPageReceived = reader.readBoolean();
+        Scroll scroll = scrolls.get(key);
+        // A request without a page may have been refused before it reached the cursor.
+        if (scroll != null && (scroll.cursor.recordLostPage(requestId) || !wasPageReceived)) {
+            message.respond(new WireWriter());
+        } else {
+            removeScroll(key);
+            message.respondWithFailure(SearchContexts.createMissingError(key));
         }
     }
 
     /** Closes one scroll, or those of all nodes for {@code _all}, and returns how many were open. Blocks. */
     public int clearScroll(String scrollId) {
-        Stream<String> nodeNames = scrollId.equals(ALL_SCROLLS)
+        ScrollId id = scrollId.equals(ALL_SCROLLS) ? null : ScrollId.parse(scrollId);
+        String key = id == null ? ALL_SCROLLS : id.key();
+        Stream<String> nodeNames = id == null
                 ? peers.getMetadata().getNodes().stream().map(NodeMetadata::name)
-                : Stream.of(parseCoordinatorName(scrollId));
+                : Stream.of(id.coordinatorName());
         List<CompletableFuture<WireReader>> responses = nodeNames
                 .filter(peers::isReachable)
                 .map(name -> SearchMessage.CLEAR_SCROLL.sendRequest(
-                        peers, name, new WireWriter().writeString(scrollId), CONTROL_TIMEOUT))
+                        peers, name, new WireWriter().writeString(key), CONTROL_TIMEOUT))
                 .toList();
         return responses.stream()
                 .mapToInt(response -> response.join().readVarInt())
                 .sum();
     }
 
-    private static String parseCoordinatorName(String scrollId) {
-        int separator = scrollId.indexOf('_');
-        if (separator <= 0) {
-            throw StoreException.ofIllegalArgument("cannot parse [scroll_id] value [" + scrollId + "]");
-        }
-        return scrollId.substring(separator + 1);
-    }
-
     private void handleContinuation(InboundMessage message) {
         WireReader reader = message.getPayload();
         try (SearchTask task = taskFactory.get()) {
             message.respond(new WireWriter()
-                    .writeByteArray(renderNextPage(
-                            reader.readString(), reader.readSignedVarLong(), reader.readBoolean(), task)));
+                    .writeByteArray(renderPage(
+                            ScrollId.parse(reader.readString()),
+                            reader.readLong(),
+                            reader.readSignedVarLong(),
+                            reader.readBoolean(),
+                            task)));
         } catch (IOException | InterruptedException | RuntimeException e) {
             message.respondWithFailure(e);
         }
     }
 
-    private byte[] renderNextPage(String scrollId, long keepAliveMillis, boolean totalAsNumber, SearchTask task)
+    private byte[] renderPage(ScrollId id, long requestId, long keepAliveMillis, boolean totalAsNumber, SearchTask task)
             throws IOException, InterruptedException {
-        Scroll scroll = scrolls.get(scrollId);
+        Scroll scroll = scrolls.get(id.key());
         if (scroll == null) {
-            throw SearchContexts.createMissingError(scrollId);
+            throw SearchContexts.createMissingError(id.toString());
         }
         if (!scroll.inUse.compareAndSet(false, true)) {
-            throw new StoreException(
-                    409, "illegal_state_exception", "scroll [" + scrollId + "] is serving another request");
+            throw ScrollCursor.createConflict(id, "is serving another request");
         }
         try {
+            long pageIndex = scroll.cursor.selectPage(id, requestId);
+            if (pageIndex < scroll.nextPageIndex) {
+                scroll.search.rewindPage();
+                scroll.nextPageIndex--;
+            } else if (pageIndex > scroll.nextPageIndex) {
+                throw ScrollCursor.createConflict(id, "has not returned page [" + scroll.nextPageIndex + "]");
+            }
             if (keepAliveMillis >= 0) {
                 scroll.keepAlive = Duration.ofMillis(keepAliveMillis);
                 scroll.search.setScrollKeepAlive(scroll.keepAlive);
             }
             SearchResult result = scroll.search.executePage(task);
-            result.scrollId = scrollId;
-            try {
-                return RawJson.renderObject(task, generator -> result.renderFields(generator, false, totalAsNumber));
-            } catch (StoreException e) {
-                scroll.search.rewindPage();
-                throw e;
-            }
+            scroll.nextPageIndex++;
+            result.scrollId = id.withPageIndex(scroll.nextPageIndex).toString();
+            return RawJson.renderObject(task, generator -> result.renderFields(generator, false, totalAsNumber));
         } finally {
             scroll.lastUseNanos = System.nanoTime();
             scroll.inUse.set(false);
-            if (!scrolls.containsKey(scrollId)) {
+            if (!scrolls.containsKey(id.key())) {
                 scroll.closeUnlessInUse();
             }
         }
     }
 
-    private boolean removeScroll(String scrollId) {
-        Scroll scroll = scrolls.remove(scrollId);
+    private boolean removeScroll(String key) {
+        Scroll scroll = scrolls.remove(key);
         if (scroll != null) {
             scroll.closeUnlessInUse();
         }
@@ -201,9 +247,9 @@ public final class Scrolls {
     }
 
     void removeExpiredScrolls() {
-        scrolls.forEach((scrollId, scroll) -> {
+        scrolls.forEach((key, scroll) -> {
             if (!scroll.inUse.get() && System.nanoTime() - scroll.lastUseNanos > scroll.keepAlive.toNanos()) {
-                removeScroll(scrollId);
+                removeScroll(key);
             }
         });
     }

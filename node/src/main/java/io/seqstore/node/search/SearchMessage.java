@@ -18,7 +18,8 @@ enum SearchMessage {
     RENEW_VIEWS,
     CONTINUE_SCROLL,
     CLEAR_SCROLL,
-    LIST_SCROLL_INDICES;
+    LIST_SCROLL_INDICES,
+    REPORT_LOST_PAGE;
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 

@@ -254,6 +254,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void sendResponse(ChannelHandlerContext context, HttpExchange current, RestResponse response) {
         enterState(State.WRITING);
         context.writeAndFlush(encodeResponse(current, response)).addListener(write -> {
+            if (!write.isSuccess()) {
+                current.request.notifyResponseLoss();
+            }
             current.request.getBody().release();
             finishExchange(context, write.isSuccess() && current.isKeepAlive);
         });

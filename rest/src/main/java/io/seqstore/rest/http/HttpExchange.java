@@ -101,7 +101,9 @@ final class HttpExchange {
             return CompletableFuture.completedFuture(response);
         }
         return CompletableFuture.supplyAsync(
-                () -> response.applyFormat(filter, isPretty, request.getBody()), services.workers());
+                        () -> response.applyFormat(filter, isPretty, request.getBody()), services.workers())
+                .exceptionallyCompose(failure ->
+                        request.notifyResponseLoss().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
     }
 
     private CompletableFuture<RestResponse> decodeAndInvokeHandler(String encoding) {

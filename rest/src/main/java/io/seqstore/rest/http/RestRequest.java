@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request. Path variables and query parameters share one namespace; an invalid value throws a 400. */
@@ -33,6 +34,7 @@ public final class RestRequest {
     private final String path;
     private final Map<String, String> parameters = new HashMap<>();
     private final CompletableFuture<Boolean> disconnect = new CompletableFuture<>();
+    private Supplier<CompletableFuture<?>> responseLossListener = () -> CompletableFuture.completedFuture(true);
     private Privilege privilege = Privilege.ADMIN;
     private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
 
@@ -187,6 +189,18 @@ public final class RestRequest {
 
     void notifyDisconnect() {
         disconnect.complete(true);
+    }
+
+    /**
+     * Calls {@code listener}, which must not block, if the handler's response cannot be formatted or written. An error
+     * response waits for the listener's result, and reports its failure instead if it has one.
+     */
+    public void setResponseLossListener(Supplier<CompletableFuture<?>> listener) {
+        responseLossListener = listener;
+    }
+
+    CompletableFuture<?> notifyResponseLoss() {
+        return responseLossListener.get();
     }
 
     void setAuthorization(Privilege routePrivilege, Authorizer callerAuthorizer) {

@@ -38,12 +38,11 @@ record ScrollEndpoints(SearchService service, Scrolls scrolls) {
                 : body.getParsed("scroll", Duration.ZERO, Quantities::parseDuration);
         body.rejectUnreadKeys();
         checkAuthorization(request, scrollId);
-        return SearchEndpoints.createResponse(
-                service,
-                request,
-                scrolls.continueScroll(
-                                scrollId, keepAlive, request.getBooleanParameter("rest_total_hits_as_int", false))
-                        .join());
+        Scrolls.Page page = scrolls.continueScroll(
+                        scrollId, keepAlive, request.getBooleanParameter("rest_total_hits_as_int", false))
+                .join();
+        request.setResponseLossListener(page.lossReporter());
+        return SearchEndpoints.createResponse(service, request, page.body());
     }
 
     private RestResponse clearScrolls(RestRequest request) {

@@ -1,11 +1,11 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.SegmentMatches;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.FieldErrors;
+import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
@@ -133,7 +133,8 @@ final class CompositeAggregator extends BucketAggregator {
         if (bucket == null) {
             bucketsByKey.put(new ArrayList<>(currentKey), UNASSIGNED_BUCKET);
             if (bucketsByKey.size() > aggregation.size()) {
-                context.reserveBytes(-estimateKeyBytes(bucketsByKey.pollLastEntry().getKey()));
+                context.reserveBytes(
+                        -estimateKeyBytes(bucketsByKey.pollLastEntry().getKey()));
             }
             context.reserveBytes(estimateKeyBytes(currentKey));
         }

@@ -54,7 +54,7 @@ class SearchMemoryIT {
         }
     }
 
-    private static double readReservedBytes(JsonClient client) {
+    static double readReservedBytes(JsonClient client) {
         String prefix = "seqstore_search_memory_bytes ";
         return client.get("/metrics")
                 .text()
@@ -65,7 +65,7 @@ class SearchMemoryIT {
                 .orElseThrow();
     }
 
-    private static Socket requestWithoutReading(URI node, String path) throws IOException {
+    static Socket requestWithoutReading(URI node, String path) throws IOException {
         Socket socket = new Socket();
         socket.setReceiveBufferSize(4096);
         socket.connect(new InetSocketAddress(node.getHost(), node.getPort()));

@@ -1,6 +1,6 @@
 # Search latency on equal indices
 
-The five largest gaps to OpenSearch shrank 3.7 to 74 times and index patterns save 1.6 ms, but the six reference searches did not get measurably faster.
+The five largest gaps to OpenSearch shrank 3.7 to 74 times, numeric filters take half the CPU and index patterns save 1.6 ms, but the six reference searches did not get measurably faster.
 
 ## The fixed cost
 
@@ -60,3 +60,23 @@ Medians in ms. Both seqstore runs and the first OpenSearch run had little warm-u
 | Scroll page of 1,000 | 20, 15 | 13 | 11 | |
 
 Numbers have no inverted index, and the term dictionary has no intersection with an automaton, which are the likely causes of the remaining gaps.
+
+## Numeric filters and `search_after`
+
+One node on four shared cores, eight shards, 3,200,000 documents, no ingest, one request at a time. The builds ran alternately, each in a new process,
+with 2 s of warm-up and 2 s of measurement per search. Each change lies in the path of only one of the first two rows.
+
+| Search | Change | Median ms before | After | Search thread CPU ms before | After |
+|---|---|---|---|---|---|
+| Count of two numeric ranges | All packed values of a word are compared at once. | 16.4, 12.8, 13.2 | 8.2, 7.8, 8.0 | 30, 22, 24 | 11, 11, 11 |
+| `search_after` on an unsorted number | A loop of its own skips ranks with one unsigned comparison. | 35, 29, 36 | 19, 29, 14 | 74, 71, 73 | 36, 46, 25 |
+| Newest 500 | Control | 8.0, 6.3, 6.3 | 6.5, 7.2, 6.4 | 7.5, 8.3, 5.2 | 6.2, 6.7, 5.4 |
+| Common term | Control | 4.7, 3.3, 3.4 | 3.4, 4.2, 3.4 | 7.3, 7.2, 6.4 | 7.6, 7.1, 7.3 |
+| Histogram | Control | 4.4, 2.8, 3.0 | 3.9, 3.4, 3.2 | 5.2, 3.9, 4.0 | 4.7, 4.1, 4.2 |
+
+The gain for `search_after` is uncertain: with 3 s of warm-up, four other runs of the old code took 17 to 30 ms, and 35 to 78 ms of CPU.
+
+Two more ideas were timed but not kept, because their searches were already faster than in OpenSearch:
+
+- A histogram that finds the buckets of a full block from its bounds, with consecutive matches recorded as one bit range, took 2.5 to 3.4 ms of CPU instead of 4.6 to 4.9.
+- A postings cursor that reuses the block header of its impacts took 7.5 and 6.5 ms of CPU for a common term, against 7.1: no gain shown.

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -179,6 +180,44 @@ class QueryPhaseTest {
                                     document[0] >= from && document[0] <= to && (kind < 0 || document[1] == kind))
                             .toList(),
                     round % 5 == 0 ? 1000 : 70_001);
+        }
+    }
+
+    /** Every packed width has its own lane layout, and a block whose values share low bits stores them shifted. */
+    @Test
+    void matchesNumericRangesAtEveryBitWidth() throws IOException {
+        Random random = new Random(1);
+        long[][] columns = new long[Long.SIZE][];
+        for (int column = 0; column < columns.length; column++) {
+            int unusedBits = column;
+            int shift = random.nextInt(Math.min(4, unusedBits + 1));
+            columns[column] = random.longs(2500)
+                    .map(value -> (value >> unusedBits) << shift)
+                    .toArray();
+            Arrays.fill(columns[column], 1024, 2048, columns[column][0]);
+        }
+        addShard(IntStream.range(0, 2500)
+                .mapToObj(document -> IntStream.range(0, columns.length)
+                        .mapToObj(column -> "'f" + column + "':" + columns[column][document])
+                        .collect(Collectors.joining(",", "{'id':" + document + ",", "}")))
+                .toArray(String[]::new));
+
+        for (int round = 0; round < 8 * columns.length; round++) {
+            long[] values = columns[round / 8];
+            long[] bounds = random.ints(2, 0, values.length)
+                    .mapToLong(document -> values[document] + random.nextInt(-1, 2))
+                    .sorted()
+                    .toArray();
+            int firstDocument = random.nextInt(500);
+            QueryResult result = runSearch(
+                    "{'size':2500,'sort':'id','query':{'bool':{'filter':[{'range':{'id':{'gte':%d}}},{'range':{'f%d':{'gte':%d,'lte':%d}}}]}}}"
+                            .formatted(firstDocument, round / 8, bounds[0], bounds[1]));
+            assertThat(result.getHits())
+                    .extracting(hit -> hit.document())
+                    .isEqualTo(IntStream.range(firstDocument, values.length)
+                            .filter(document -> values[document] >= bounds[0] && values[document] <= bounds[1])
+                            .boxed()
+                            .toList());
         }
     }
 

@@ -59,21 +59,51 @@ public final class ColumnReader {
 
     /** Sets bit {@code index - bitOffset} for each index in {@code [start, end)} with a value in {@code [lower, upper]}. */
     public void matchRange(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
-        for (int wordStart = start; wordStart < end && lower <= upper; wordStart = (wordStart | 63) + 1) {
-            int wordEnd = Math.min(end, (wordStart | 63) + 1);
-            loadBlock(wordStart >>> BLOCK_SHIFT);
-            long word = 0;
-            for (int index = wordStart; index < wordEnd; index++) {
-                // The sign bit is the borrow of an unsigned subtraction, which needs no branch.
-                long distance = getValueInBlock(index) - lower;
-                long width = upper - lower;
-                long borrow = (~width & distance) | ((~width | distance) & (width - distance));
-                word |= (~borrow >>> 63) << (index - wordStart);
-            }
-            if (word != 0) {
-                matches.orMask(wordStart - bitOffset, word, wordEnd - wordStart);
+        for (int blockStart = start; blockStart < end; blockStart = (blockIndex + 1) << BLOCK_SHIFT) {
+            loadBlock(blockStart >>> BLOCK_SHIFT);
+            int blockEnd = Math.min(end, (blockIndex + 1) << BLOCK_SHIFT);
+            long blockLower = Math.max(lower, minimum);
+            long blockUpper = Math.min(upper, getBlockMaximum(blockIndex));
+            if (blockLower <= blockUpper && bitWidth == 0) {
+                matches.set(blockStart - bitOffset, blockEnd - bitOffset);
+            } else if (blockLower <= blockUpper) {
+                long packedLower = blockLower == minimum ? 0 : ((blockLower - minimum - 1) >>> shift) + 1;
+                matchPackedRange(
+                        blockStart, blockEnd, packedLower, (blockUpper - minimum) >>> shift, matches, bitOffset);
             }
         }
+    }
+
+    /** Compares all packed values of one word at once, each in a lane of {@link #bitWidth} bits. */
+    private void matchPackedRange(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
+        int laneCount = Math.max(1, SegmentInput.MAX_UNALIGNED_BITS / bitWidth);
+        long lowBits = 0;
+        for (int lane = 0; lane < laneCount; lane++) {
+            lowBits |= 1L << (lane * bitWidth);
+        }
+        long highBits = lowBits << (bitWidth - 1);
+        long lowerLanes = lower * lowBits;
+        long upperLanes = upper * lowBits;
+        int groupSize = Long.SIZE - Long.SIZE % laneCount;
+        for (int groupStart = start; groupStart < end; groupStart += groupSize) {
+            int count = Math.min(groupSize, end - groupStart);
+            long groupMatches = 0;
+            for (int index = 0; index < count; index += laneCount) {
+                long lanes =
+                        SegmentInput.readPacked(data, dataOffset, (groupStart & (BLOCK_SIZE - 1)) + index, bitWidth);
+                long inRange = compareLanes(lanes, lowerLanes, highBits) & compareLanes(upperLanes, lanes, highBits);
+                groupMatches |= Long.compress(inRange, highBits) << index;
+            }
+            groupMatches &= SegmentInput.getMask(count);
+            if (groupMatches != 0) {
+                matches.orMask(groupStart - bitOffset, groupMatches, count);
+            }
+        }
+    }
+
+    /** Sets the high bit of each lane in which {@code left >= right}, unsigned. No borrow crosses a lane. */
+    private static long compareLanes(long left, long right, long highBits) {
+        return (left & ~right) | (~(left ^ right) & ((left | highBits) - (right & ~highBits)));
     }
 
     /** In an ascending column, returns the first index from {@code start} with at least {@code value}, or the count. */

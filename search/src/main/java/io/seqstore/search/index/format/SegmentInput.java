@@ -2,7 +2,7 @@ package io.seqstore.search.index.format;
 
 /** A cursor over a mapped segment. Word loads may pass the end of a value, since the file's trailer always follows. */
 final class SegmentInput {
-    private static final int MAX_UNALIGNED_BITS = 56;
+    static final int MAX_UNALIGNED_BITS = 56;
 
     final MappedBytes data;
     int offset;

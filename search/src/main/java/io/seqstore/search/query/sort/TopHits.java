@@ -125,20 +125,27 @@ public final class TopHits {
         } else {
             first.readRanks(batch);
         }
-        boolean reversed = batchHits.isVisitedInReverse();
-        boolean hasCandidate = false;
-        for (int index = 0; index < batch.count; index++) {
-            int position = reversed ? batch.count - 1 - index : index;
-            if (isCompetitive(first.ranks[position], first.ranks[position])) {
-                if (!hasCandidate) {
-                    batchHits.readRanks(batch, 1);
-                }
-                hasCandidate = true;
-                if (canPrecedeBottom(batch, position)) {
-                    offerHit(batchHits.createHit(batch, position, scores == null ? Float.NaN : scores[position]));
-                }
+        int step = batchHits.isVisitedInReverse() ? -1 : 1;
+        int end = step < 0 ? -1 : batch.count;
+        int position = findCompetitivePosition(step < 0 ? batch.count - 1 : 0, end, step);
+        if (position != end) {
+            batchHits.readRanks(batch, 1);
+        }
+        for (; position != end; position = findCompetitivePosition(position + step, end, step)) {
+            if (canPrecedeBottom(batch, position)) {
+                offerHit(batchHits.createHit(batch, position, scores == null ? Float.NaN : scores[position]));
             }
         }
+    }
+
+    /** With {@code search_after}, ranks lie on both sides of the range, so two signed comparisons would be mispredicted. */
+    private int findCompetitivePosition(int start, int end, int step) {
+        long[] ranks = columns[0].ranks;
+        int position = minimumRank <= maximumRank ? start : end;
+        while (position != end && Long.compareUnsigned(ranks[position] - minimumRank, maximumRank - minimumRank) > 0) {
+            position += step;
+        }
+        return position;
     }
 
     private void offerHit(Hit hit) throws IOException {

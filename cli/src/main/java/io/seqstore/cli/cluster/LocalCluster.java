@@ -9,6 +9,7 @@ import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -222,7 +223,8 @@ public final class LocalCluster {
     }
 
     private static boolean acceptsConnections(LocalNode node) {
-        try (Socket socket = new Socket(LocalNode.HOST, node.httpPort())) {
+        // With the node's address as its source, the probe of a closed port in the ephemeral range can connect to itself.
+        try (Socket socket = new Socket(LocalNode.HOST, node.httpPort(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
             return socket.isConnected();
         } catch (IOException exception) {
             return false;

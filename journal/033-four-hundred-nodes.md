@@ -3,7 +3,7 @@
 400 nodes took 1.5M documents/s through a rack's power loss without losing a write, but the rack needs 26–31 s instead
 of 15 s to be in sync, because its new JVMs are short of CPU.
 
-`docs/scaling.md` has the set-up and the results. All runs together used about 310 core-hours.
+`docs/scaling.md` has the set-up, and entry 131 the later runs that met this target. All runs together used about 310 core-hours.
 
 ## Rehearsals
 

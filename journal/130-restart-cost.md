@@ -62,8 +62,10 @@ A cache is valid for one JDK build and one set of jar files, and the distributio
 - We chose a command that the systemd unit runs before the start. It takes 28–47 s on 4 to 8 cores and 90 s on one, once per
   release. The recording comes from the node that won an election, so it has the Raft leader's classes too.
 
-The first training run waited for idle nodes after each load, and took 105 s. It also failed once in 30 runs, on a machine
-where an outgoing connection had probably taken one of its ports; the node then starts without a cache. The tool commands
+The first training run waited for idle nodes after each load, and took 105 s. It also failed on 4% of the machines, whose
+ephemeral port range covers the training ports: the probe that waits for a node can connect to itself, and the node then
+finds its port in use. Locally, 5 of 100,000 probes did so, and none with the source address that the probe now has.
+The fix was not run on those machines. The tool commands
 gain under 10% from the cache, and the JVM does not archive picocli's classes, which have an old class-file version.
 
 ## Other changes

@@ -18,7 +18,7 @@ def read_rows(directory: Path, pattern: str) -> list[list[str]]:
 
 
 def render_panel(title: str, series: Series, top: int, duration: float) -> str:
-    maximum = max(1, *series.values())
+    maximum = max([1, *series.values()])
     bottom = top + PANEL_HEIGHT
     points = " ".join(
         f"{PLOT_LEFT + PLOT_WIDTH * second / duration:.0f},{bottom - PANEL_HEIGHT * value / maximum:.0f}"

@@ -92,7 +92,9 @@ def is_listening(node: Node) -> bool:
 
 def start_nodes(options: argparse.Namespace) -> None:
     """Start the nodes of --host, and wait until they listen."""
-    subprocess.run([options.seqstore, "create-aot-cache"], stdout=subprocess.DEVNULL, check=False)  # As the systemd unit.
+    subprocess.run(
+        [options.seqstore, "create-aot-cache"], stdout=subprocess.DEVNULL, check=False
+    )  # As the systemd unit.
     processes = {node: launch_node(options, node) for node in list_local_nodes(options)}
     while processes:
         time.sleep(0.05)

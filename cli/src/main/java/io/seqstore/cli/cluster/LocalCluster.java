@@ -223,7 +223,8 @@ public final class LocalCluster {
     }
 
     private static boolean acceptsConnections(LocalNode node) {
-        // With the node's address as its source, the probe of a closed port in the ephemeral range can connect to itself.
+        // With the node's address as its source, the probe of a closed port in the ephemeral range can connect to
+        // itself.
         try (Socket socket = new Socket(LocalNode.HOST, node.httpPort(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
             return socket.isConnected();
         } catch (IOException exception) {

@@ -1,8 +1,8 @@
 # CPU of storage and compression
 
-Gathered segment writes, copying id entries undecoded and rarer compaction of hot shards cut `overwrite` by 9% in CPU, but `not-indexed` has no large item left in storage, and a goal of 4.5 µs was not reached.
+Gathered segment writes, copying id entries undecoded and rarer compaction of hot shards cut `overwrite` by 9% in CPU; `not-indexed` takes 4.7 to 5.0 µs per document, under its target of 6 but above a goal of 4.5.
 
-All figures are from a busy, shared 32-core virtual machine. Clusters had 4 cores per node.
+Unless stated, figures are from a busy, shared 32-core virtual machine. Clusters had 4 cores per node.
 
 ## Where `not-indexed` spends its time
 
@@ -21,6 +21,9 @@ One async-profiler run over seconds 11 to 22 measured 9.9 µs per document, of w
 
 A wrong guess: that copies and checksums would be large. All CRC32C is 0.07 µs and `WireWriter`'s copying 0.15 µs, and nothing is
 decompressed on this path.
+
+On a quiet machine, with 30 s of warm-up and 30 s of measurement, commit f963d43 took 4.69, 5.01 and 4.70 µs. The earlier 5.75
+to 6.27 came from shorter runs, so the difference is not a measured gain of these changes.
 
 ## Compression
 

@@ -32,3 +32,29 @@ disk and controller replacement, draining, certificate renewal, adding nodes and
 151 variants of NDJSON, text, bulk and configuration files, such as other encodings and line endings, gave one silent
 failure: with a space in `@timestamp`, a file was stored without being searchable by time. `ingest` now warns. YAML's `FALSE` was
 refused with a clear message.
+
+## Long local runs
+
+After the speed work (28c5a7c to 19a0f88), the checker found no violation in seven `ModelFaultIT` runs (seeds 21 to 27, four of them with volume
+clients), four `CombinedFaultIT` runs of 20 rounds (seeds 1811 to 1814), and every variant of `CrashStageIT`, `MessageLossIT` and
+`DiskReplacementIT`. Seed 1811 passed only after the shutdown fix.
+
+## Separate machines
+
+Four virtual machines with 4 cores ran one node each. A fifth ran `seqstore bench` and
+`tests/check-promises record --shards 4 --keys 24 --client-groups 4 --bulk-writers 8 --bulk-size 120 --model-clients 8 --model-groups 60`,
+in the last two runs with `--volume-clients 2`. A power loss dropped the machine's unsynced writes, and `path.runtime` was emptied
+as by a reboot. There was no shared directory, so no snapshots.
+
+| Build | Time, heap | Power losses: all nodes, one | Other faults | Acknowledged log documents | Register writes | Model searches | Violations |
+|---|---|---|---|---|---|---|---|
+| 69633b6 | 150 s, 1 GB | 5, 1 | Full and one-way partitions, 5% packet loss with reordering, disks capped to 20 and 300 operations per second | 377,904 | 13,916 | 859 | 0 |
+| 4b73bb3 | 240 s, 1 GB | 6, 2 | The same, a pause and a split in halves | 829,179 | 28,646 | 1,625 | 0 |
+| 4b73bb3 | 200 s, 256 MB | 5, 2 | Power loss seconds after erasing a controller's disk, `_forcemerge`, a drain and `_flush` | 791,801 | 28,884 | 1,741 | 0 |
+
+In the last two runs, `bench` added 2,182,000 new documents and 903,000 overwrites, with no wrong answer. In the first, the machines
+were released before it reported.
+
+After 12 of the 16 power losses on all nodes, writes resumed within 4.5 to 8.2 s. Two losses 6 s apart gave one gap of 15 s. The
+other two gaps were also 15 s, which is the recorder's request timeout, so its writers probably waited on dead connections. In the one that
+was examined, the nodes had rejoined after 6 s.

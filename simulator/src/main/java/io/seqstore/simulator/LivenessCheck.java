@@ -112,7 +112,7 @@ final class LivenessCheck {
     /** Acts as the operator: restarts the failed copies, and forces a promotion if every in-sync disk is gone. */
     private void repairShardWithoutPrimary(ShardId shardId) {
         ShardMetadata shard = cluster.getShard(shardId);
-        if (shard.primaryTerm() == 0 || cluster.getController().getMetadata().hasStartedPrimary(shard)) {
+        if (cluster.getController().getMetadata().hasStartedPrimary(shard)) {
             return;
         }
         for (SimulatedNode node : cluster.getNodes()) {
@@ -122,7 +122,7 @@ final class LivenessCheck {
                 node.startProcess();
             }
         }
-        if (!cluster.getChecker().hasSurvivingCopy(shard)) {
+        if (shard.primaryTerm() > 0 && !cluster.getChecker().hasSurvivingCopy(shard)) {
             cluster.getController()
                     .commitCommand(new Command.PromoteStaleCopy(
                             shardId,

@@ -119,6 +119,8 @@ enum Mutation {
             "",
             "RetentionScenarioTest#copyIsAdmittedOnlyAfterItsCheckpointIsPersisted"),
     COUNT_EARLIER_BARRIER_ANSWER("copy/ReadQueue", "passedBarrierId == barrierId &&", ""),
+    ADMIT_FILE_COPY_WITHOUT_LOG_RECORD(
+            "log/CopyLog", "persistedTerm = -1;", "", "RetentionScenarioTest#imageFromBeforeAFileCopyIsNotPromoted"),
     TRUST_OLD_DISK("state/NodeRegistry", "&& command.logPosition() >= previous.logPosition", ""),
     TRUST_ABANDONED_DISK(
             "state/Command", "abandoned ?", "false ?", "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),

@@ -142,6 +142,23 @@ class RetentionScenarioTest extends Scenario {
         assertThat(getStatus(replicaA).globalCheckpoint()).isEqualTo(MISSED_COUNT);
     }
 
+    @Test
+    void imageFromBeforeAFileCopyIsNotPromoted() {
+        overwriteWithoutReplicaA();
+        compactAfter(2 * RETENTION_MILLIS);
+        replicaA.setSyncMillis(100);
+        replicaA.saveDiskImage();
+        replicaA.startProcess();
+        cluster.runUntil("the copy is admitted", () -> isInSyncSet(replicaA));
+
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        replicaA.restoreDiskImage(true);
+        replicaA.startProcess();
+        scheduler.runFor(20_000);
+
+        assertThat(getStatus(replicaA).primary()).isFalse();
+    }
+
     private void overwriteWithoutReplicaA() {
         indexDocument("a");
         scheduler.runFor(1_000);

@@ -37,7 +37,8 @@ refused with a clear message.
 
 After the speed work (28c5a7c to 19a0f88), the checker found no violation in seven `ModelFaultIT` runs (seeds 21 to 27, four of them with volume
 clients), four `CombinedFaultIT` runs of 20 rounds (seeds 1811 to 1814), and every variant of `CrashStageIT`, `MessageLossIT` and
-`DiskReplacementIT`. Seed 1811 passed only after the shutdown fix.
+`DiskReplacementIT`. Seed 1811 passed only after the shutdown fix. After the last protocol fix (c8788f1), `ModelFaultIT` seed 28
+and `CombinedFaultIT` seed 1816 passed.
 
 ## Separate machines
 

@@ -1,6 +1,6 @@
 # Reaching more states in the simulator
 
-Wider inputs and checks found four more bugs in the first 450,000 seeds, whereas better fault timing gained little per CPU second on most mutations.
+Wider inputs and checks found five more bugs, whereas better fault timing gained little per CPU second on most mutations.
 
 ## Problem
 
@@ -27,8 +27,9 @@ Seeds are those of the simulator at the time.
 | 2129 | A shard refused writes although a node was free. | The controller's clock had moved back, which extended the 5 s wait for the absent node by as much. | Such an absence starts again. |
 | 100018663 (2 in 25,000) | A forced promotion left the shard without a primary. | The node was still deleting its previous copy, and reported the new one as unusable. | It does not report files that it is about to create. |
 | 101207000 (8 in 400,000, of which 4 were traced) | A power loss made a copy corrupt. | The WAL's unsynced end marker covered the first stamp of the next sector. With the next frame torn inside that sector, both stamps were valid. A disk with atomic sectors cannot do that. | The marker leaves the stamp alone. The disk model is unchanged. |
+| 116019663 (1 in 1,280,000) | An empty copy was promoted (P1). | A file copy was admitted without any WAL record, so an image from before it had the same log position. | The copy fsyncs a record after the installation, before it reports. A crash between the two is not covered: the image then looks current until the node's next record is reported. |
 
-The tests on real processes found a fifth first: a retry answered an item from the version that a later item of the same bulk
+The tests on real processes found another first: a retry answered an item from the version that a later item of the same bulk
 had written. With the check of item order, 1 seed in 80 finds it.
 
 Failures that were the simulator's own or a limit:
@@ -46,6 +47,19 @@ lowers `index.min_in_sync_copies`; before, the controller refused a count below 
 
 Three regression tests named a seed, which proves nothing once the simulator changes. Two became scenarios, each with a
 mutation that restores its bug. The third is covered by `LastFrameTest`.
+
+## Final runs
+
+| Seeds | Result |
+|---|---|
+| 1,280,000 in eight blocks from 116,000,000 | 3 failures: seed 116019663, and twice the only copy of a new shard was corrupt before its first term. |
+| 1,280,000 from 130,000,000, at commit c8788f1 | 6 failures: five false alarms, and one forced promotion of a corrupt copy. |
+| 1,280,000 from 140,000,000, on the same server code | All passed. |
+
+The corrupt copies need a restart of their node. That is not fixed but documented, and the simulated operator now does it. Of
+the false alarms, two checked the condition of an operation that a deposed primary stamped in a slot that was already void.
+Three took a slot for unsynced because a second void overlapped the synced one. The nine failing seeds now pass, and all 50
+mutations are still caught; the other seeds of those runs were not repeated.
 
 ## Seeds needed to catch a mutation
 

@@ -6,6 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.CopyStatus;
@@ -117,7 +118,11 @@ final class LivenessCheck {
         }
         for (SimulatedNode node : cluster.getNodes()) {
             CopyStatus status = cluster.findStatus(node.getName(), shardId);
-            if (status != null && status.failure() != null) {
+            AssignedCopy assigned = shard.findAssignedCopy(node.getName());
+            boolean markedFailed = assigned != null && assigned.failed();
+            if (status != null
+                    && (status.failure() != null
+                            || (markedFailed && node.getProcess().areFailuresExpected()))) {
                 node.killProcess();
                 node.startProcess();
             }

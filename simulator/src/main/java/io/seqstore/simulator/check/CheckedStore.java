@@ -136,10 +136,13 @@ public final class CheckedStore implements CopyStore {
         if (!rolledBack.isEmpty()) {
             coverage.countState(Coverage.State.ROLLBACK);
         }
+        // The record of an earlier void covers the slots that it left unchanged.
+        RangeSet changedSlots = voidedSlots.findGaps(fromSeqNo, toSeqNo);
+        rolledBack.keySet().forEach(seqNo -> changedSlots.addRange(seqNo, seqNo));
         rolledBack.clear();
         voidedSlots.addRange(fromSeqNo, toSeqNo);
         long position = store.appendVoid(fromSeqNo, toSeqNo);
-        firstSeqNosByUnsyncedPosition.put(position, fromSeqNo);
+        firstSeqNosByUnsyncedPosition.put(position, changedSlots.isEmpty() ? fromSeqNo : changedSlots.getFrom(0));
         return position;
     }
 

@@ -120,7 +120,8 @@ public final class ShardModel {
             predecessors.put(operation.seqNo(), predecessor);
         }
         WriteRequest request = requests.get(operation.item().requestId());
-        if (request != null) {
+        // A deposed primary can stamp a slot that is already void, from a state that no client sees.
+        if (request != null && operation.seqNo() > committedCheckpoint) {
             checkResolution(request, operation, predecessor);
         }
     }

@@ -34,7 +34,7 @@ disk. That saturates the disk: the longest commit of a run took 0.8 to 4.1 s.
 | Slow if its sum is four times the peer's | 1 of 2 | Probably collection pauses: a commit of 755 ms coincided with one of 718 ms. A thread cannot return from an fsync during a pause. |
 | Pauses subtracted | 6 of 8 | Fsyncs of 100 to 170 ms counted as fast, and those of 180 to 500 ms as slow. |
 | Slow only at eight times the peer's mean fsync time | 1 of 8 | Every fsync took 1 to 4 s, and the fixed 1.8 s without progress expired. |
-| That deadline also grows to eight times the peer's mean, up to 8 s | Not run | |
+| That deadline also grows to eight times the peer's mean, up to 8 s | Not run on this setup | Three runs on four-core nodes, beside one other cluster, removed nothing. |
 
 In one run of the third version, with fsyncs of up to 3.8 s, no copy was removed but 55,000 documents failed; the cause was not
 recorded. Each row has a case in `MembershipScenarioTest` or `DiskWaitEstimatorTest`.

@@ -1,6 +1,6 @@
 # Where the time of a failover goes
 
-The largest untraced part of a kill was the kernel freeing the dead process's heap before it closed the sockets, which huge pages cut from about 200 ms to 40 ms; with three smaller waits removed, killing the controller leader stalled writes for 245 ms.
+The largest untraced part of a kill was the kernel freeing the dead process's heap before it closed the sockets, which huge pages cut from about 200 ms to 40 ms; with three smaller waits removed, killing the controller leader stalled writes for 279, 367 and 865 ms, the last in a run that was slow before the kill.
 
 ## Trace
 
@@ -62,3 +62,23 @@ A returning copy became required as soon as it had the history, even while its c
 now first needs 300 ms without lag, which delays it by at most 2 s. On 40 separate nodes, the slowest bulk during catch-up
 fell from 1.3 s to 0.2 to 0.4 s, together with other changes. In three overlapping runs of `catch-up`, p99 was 0.80, 1.10 and
 0.72 times its steady value, and the copies were in sync after 1.58, 1.51 and 0.85 s.
+
+## Three runs of each scenario
+
+Commit dc4e5f7, `scripts/compare --warmup 10`, with four cores per node and four for the client. Two clusters ran at once on
+one 32-core machine and one disk, so the measured peaks range from 231,000 to 664,000 documents/s, and a low peak makes its run
+easier. No write failed, and no answer was wrong.
+
+| Longest stall, ms | Victim is a follower | Victim is the controller leader | Target |
+|---|---|---|---|
+| SIGTERM | 124; 68; 139 | 126; 134; 79 | 250 |
+| kill -9 | 109; 241; 168 | 367; **865**; 279 | 500 |
+| SIGSTOP | 1,366; 1,778; 1,589 | 1,549; 1,734; 1,593 | 2,500 |
+| Every fsync takes 400 ms | 1,414; 1,141; 1,155 | 1,829; 2,226; 1,722 | |
+
+The bulk of 865 ms finished in the second before the kill, whose median was already 577 ms; the next second's slowest took
+725 ms. That failover itself ended after 371 ms. The virtual CPUs waited 43 s for the host during that group of five runs.
+
+At 70% of the peak, bulk p99 was **4,931**, 232 and 116 ms. The first was not diagnosed: its first 15 s were normal, and the
+other cluster measured its lowest peak at about the same time. At five times the peak, throughput was 646,000 to 699,000
+documents/s and no copy was removed.

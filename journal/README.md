@@ -17,7 +17,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [023 Security: the JDK's TLS and one directory per node](023-security.md) | TLS and authentication add about 1 µs of CPU per document, which is within the noise of the measurement, and 1 to 3 ms to the median bulk. |
 | [024 Snapshots copy operations, and a restore replays documents](024-snapshots.md) | A snapshot appends each shard's new batches to the repository, and a restore uses the ordinary write path, so neither adds a state to the replication protocol. |
 | [030 Raft over the node transport](030-raft-over-the-node-transport.md) | Ratis runs on our own transport through its RPC plug-in interface, which gave immediate elections after a crash and a place to keep old disks from voting. |
-| [031 Controllers with empty or old disks](031-controllers-with-old-disks.md) | A restarted controller asks all the others what it may have forgotten, and stops waiting for them only if its directory shows no sign of replacement. |
+| [031 Controllers with empty or old disks](031-controllers-with-old-disks.md) | A restarted controller asks all the others what it may have forgotten, unless a record in a memory file system proves that its directory is current. |
 | [032 Allocation inside the state machine, balancing outside it](032-allocation.md) | Promotion and placement run in the replicated state machine, so a rack failure is one log entry, while balancing is planned on the leader from data that is not replicated. |
 | [033 Four hundred nodes](033-four-hundred-nodes.md) | 400 nodes took 1.5M documents/s through a rack's power loss without losing a write, but the rack needs 26–31 s instead of 15 s to be in sync, because its new JVMs are short of CPU. |
 | [040 Threads for shards](040-shard-threads.md) | Shards and their connections run on one thread per four cores, which by itself served 64% more gets and used 27% less CPU per PUT than one thread per core. |
@@ -39,3 +39,24 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [081 Injecting faults without root and without the server's help](081-fault-injection.md) | Partitions come from per-node hosts files with a TCP proxy, and disk faults from a Java agent on the JDK's file channel, so the default test command needs no privileges and the server cannot overlook a call site. |
 | [082 What the fault suite found](082-fault-suite-findings.md) | No run lost an acknowledged write or returned wrong data; the suite found five bugs in error handling and repair, and two policies that cost availability or needless file copies. |
 | [090 Review of the code that the simulator does not run](090-code-review.md) | A model that wrote none of the code read the main sources and reproduced 13 defects, now fixed; three lost data and two ended the process, and a second review reproduced and fixed 11 more. |
+| [100 Measuring the first release](100-measuring-the-first-release.md) | Every cost target is met with margin; bulk p99 during catch-up misses its target, and gets meet theirs only narrowly. |
+| [110 Review of the replication module](110-replication-review.md) | A model that wrote none of the code read `replication` and `controller.state` against the protocol design and found six defects, now fixed; one could lose acknowledged writes and four gave wrong answers. |
+| [111 Reaching more states in the simulator](111-simulator-reach.md) | Wider inputs and checks found five more bugs, whereas better fault timing gained little per CPU second on most mutations. |
+| [120 Telling a torn last WAL frame from a corrupt one](120-torn-or-corrupt.md) | Stamps at both ends of each 512-byte sector prove an incomplete write, so recovery no longer takes a damaged last frame for a torn one; they cost 3.1% of the log's bytes and no fsync. |
+| [121 Recovering failed copies, and salvaging a corrupt last copy](121-failed-and-corrupt-copies.md) | A node restarts itself within its process once a failed disk works again, and `seqstore salvage` exports everything outside the damaged block of a last copy. |
+| [122 CPU of storage and compression](122-storage-cpu.md) | Gathered segment writes, copying id entries undecoded and rarer compaction of hot shards cut `overwrite` by 9% in CPU; `not-indexed` takes 4.7 to 5.0 µs per document, under its target of 6 but above a goal of 4.5. |
+| [130 The CPU cost of a restart](130-restart-cost.md) | A returning one-core node spent most of its CPU time on class loading, compilation and page faults; an ahead-of-time cache removes much of that, while higher compiler thresholds helped catch-up but halved early request throughput and were reverted. |
+| [131 Four hundred nodes, on one build](131-four-hundred-nodes-again.md) | With the changes of entry 130, a rack was in sync 7 s after its last node listened, instead of 26–31 s; bulk p99 missed its target in the second minute of new JVMs. |
+| [140 Telling a slow disk from load](140-slow-copies.md) | A copy is now judged by its fsync times relative to a peer's, which cut the stall on a slow disk from about 4 s to under 2 s; the first version removed healthy copies on a saturated disk and needed three corrections. |
+| [141 Where the time of a failover goes](141-failover-trace.md) | The largest untraced part of a kill was the kernel freeing the dead process's heap before it closed the sockets, which huge pages cut from about 200 ms to 40 ms; with three smaller waits removed, killing the controller leader stalled writes for 279, 367 and 865 ms, the last in a run that was slow before the kill. |
+| [150 The same dynamic fields on every copy](150-dynamic-fields.md) | Compaction records a shard's dynamic fields with their sequence numbers, and the field limit is part of the mapping version, so a rebuilt index equals the original. |
+| [151 Sharing with large documents and on a hot shard](151-hot-shards-and-large-documents.md) | Replicas no longer repeat the primary's work, which takes 10 KB documents from 720-800 to 480-610 µs, and idle replicas build parts of a hot shard, which raises it from 186,000-257,000 to 302,000-344,000 documents/s. |
+| [152 Pacing writes for recent searches](152-backlog-pacing.md) | An integral term holds the indexing backlog near 0.7 s at peak rate; a lower limit with a slow release also shortened the waits, but cost up to 43% of the throughput. |
+| [153 Four more attempts on the indexing hot path](153-index-hot-path-again.md) | None of four changes made segment building faster, so none was kept. |
+| [160 Review of the query and fetch code](160-search-review.md) | Three kinds of search could crash a 256 MB node, a scroll could skip a page, and about twenty edge cases were ignored or answered differently; these are fixed. |
+| [161 Search latency on equal indices](161-search-latency.md) | The five largest gaps to OpenSearch shrank 3.7 to 74 times, numeric filters take half the CPU and index patterns save 1.6 ms, but the six reference searches did not get measurably faster. |
+| [170 Review of the transport, HTTP and gets](170-transport-and-http-review.md) | The review found an unprotected frame header, get responses outside the memory budget, and tombstones that expired too early. |
+| [171 Get throughput](171-get-throughput.md) | Polling at high rates, a smaller cache entry and a cheaper load generator were kept; a one-round-trip barrier gained 8 to 12% and was reverted, because the design has the primary confirm its term. |
+| [180 The promises and what checks them](180-promise-coverage.md) | P1 to P7 were covered for gets, simple writes and counts, but most promises of the user docs had never been checked under faults; clients with an exact model now check them. |
+| [181 What the second promise check found](181-model-check-findings.md) | It found one loss of data, three wrong answers, a command that hid a failure and an unbounded shutdown, all now fixed, and no violation of P1 to P6. |
+| [190 Review of indexing and search](190-review-of-indexing-and-search.md) | A model that wrote none of the code read the changes to search, indexing, REST and the CLI since a8ff2c1, and reproduced and fixed two wrong answers and one disk leak. |

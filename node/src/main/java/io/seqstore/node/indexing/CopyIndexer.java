@@ -2,49 +2,34 @@ package io.seqstore.node.indexing;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.indexing.IndexingPool.Priority;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.search.index.ExportedSegments;
 import io.seqstore.search.index.IndexMerger;
-import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.IndexedRange;
 import io.seqstore.search.index.MergedSegment;
 import io.seqstore.search.index.RangeRequest;
 import io.seqstore.search.index.RemoteBuilder;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
-import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.storage.DerivedData;
 import io.seqstore.storage.History;
 import io.seqstore.storage.HistoryLease;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.IORunnable;
-import org.apache.lucene.util.IOUtils;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides when the search index of one copy is opened, extended, merged and committed. Operations accumulate until they
  * fill a batch, a caller needs them, or {@code indexing.max_delay} passes. Thread-safe; the monitor is not held during I/O.
  */
 final class CopyIndexer implements DerivedData {
-    private static final Logger LOGGER = LoggerFactory.getLogger(CopyIndexer.class);
-    private static final long METADATA_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long FAILURE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int MAX_BACKOFF_EXPONENT = 7;
-
     /** Small enough to become one segment. Each idle thread takes one more batch. */
     private static final double MAX_BATCHES_PER_TASK = 1.4;
 
@@ -54,15 +39,7 @@ final class CopyIndexer implements DerivedData {
     private static final Duration SEARCH_OFFER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration FLUSH_OFFER_TIMEOUT = Duration.ofSeconds(4);
 
-    /** One task of each kind runs at a time. */
-    private enum TaskKind {
-        OPEN,
-        INDEX,
-        MERGE,
-        COMMIT
-    }
-
-    private final Path directory;
+    private final IndexLifecycle lifecycle;
     private final HistorySource source;
     private final History history;
     private final IndexingSettings settings;
@@ -72,35 +49,21 @@ final class CopyIndexer implements DerivedData {
     private final IndexWaiters viewWaiters = new IndexWaiters();
     private final IndexWaiters commitWaiters = new IndexWaiters();
     private final IndexWaiters mergeWaiters = new IndexWaiters();
-    private final Set<TaskKind> runningTasks = EnumSet.noneOf(TaskKind.class);
-
-    /** Keeps every operation above the last commit, so that a restart finds the deletions that it must repeat. */
-    private HistoryLease lease;
-
-    /** Includes the dynamic fields of all operations up to the lease. */
-    private volatile List<DynamicField> releasedFields = List.of();
-
-    private volatile @Nullable OpenIndex opened;
+    private final CopyTasks tasks = new CopyTasks(this::handleFailure, this::scheduleWork);
 
     private long lastCleanNanos = System.nanoTime();
-    private long retryNanos = System.nanoTime();
-    private int failureCount;
 
     /** Whether the latest segments were imported, so that the primary will need the same merges. */
     private volatile boolean followingPrimary;
 
-    private boolean corrupt;
-    private boolean closed;
-
     CopyIndexer(
             Path directory, HistorySource source, IndexingSettings settings, IndexingPool pool, CopySharing sharing) {
         this.sharing = sharing;
-        this.directory = directory;
         this.source = source;
         this.settings = settings;
         this.pool = pool;
         history = source.history();
-        lease = history.acquireLease(-1);
+        lifecycle = new IndexLifecycle(directory, source);
     }
 
     CompletableFuture<SearchView> acquireView(long minimumSeqNo) {
@@ -111,9 +74,10 @@ final class CopyIndexer implements DerivedData {
 
     synchronized CompletableFuture<Void> flushIndex() {
         requestOffer(history.getStableCheckpoint(), 1, FLUSH_OFFER_TIMEOUT);
+        OpenIndex current = lifecycle.findOpenIndex();
         boolean clean = getBacklog() == 0
-                && runningTasks.isEmpty()
-                && (opened == null || !opened.index().hasUncommittedChanges());
+                && tasks.isIdle()
+                && (current == null || !current.index().hasUncommittedChanges());
         return clean
                 ? CompletableFuture.allOf()
                 : addWaiter(commitWaiters, history.getStableCheckpoint()).thenAccept(_ -> {});
@@ -122,7 +86,7 @@ final class CopyIndexer implements DerivedData {
     /** Indexes and offers the operations up to {@code seqNo}, for which a replica waits. */
     void offerOperations(long seqNo) {
         waitForVisibility(seqNo).thenRun(() -> {
-            OpenIndex current = opened;
+            OpenIndex current = lifecycle.findOpenIndex();
             if (current != null) {
                 sharing.sealRange(current);
             }
@@ -136,11 +100,12 @@ final class CopyIndexer implements DerivedData {
     }
 
     synchronized DerivedIndices.Statistics getStatistics() {
+        OpenIndex current = lifecycle.findOpenIndex();
         // A merge that is due counts too, so that zero means idle.
-        boolean merging = runningTasks.contains(TaskKind.MERGE)
-                || (opened != null && opened.index().getMerger().needsMerge());
+        boolean merging = tasks.isMerging()
+                || (current != null && current.index().getMerger().needsMerge());
         return new DerivedIndices.Statistics(
-                opened == null ? 0 : opened.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
+                current == null ? 0 : current.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
     }
 
     boolean isSearched() {
@@ -148,7 +113,7 @@ final class CopyIndexer implements DerivedData {
     }
 
     boolean isDegraded() {
-        OpenIndex current = opened;
+        OpenIndex current = lifecycle.findOpenIndex();
         return current != null && sharing.isDegraded(current.index().getIndexedSeqNo());
     }
 
@@ -161,21 +126,22 @@ final class CopyIndexer implements DerivedData {
         long stableSeqNo = history.getStableCheckpoint();
         sharing.updateRole(stableSeqNo);
         scheduleWork();
-        if (opened == null) {
+        OpenIndex current = lifecycle.findOpenIndex();
+        if (current == null) {
             return 0;
         }
-        long indexedSeqNo = opened.index().getIndexedSeqNo();
+        long indexedSeqNo = current.index().getIndexedSeqNo();
         gauge.exemptOperations(stableSeqNo - sharing.getLastRequiredSeqNo(indexedSeqNo, stableSeqNo));
         if (!gauge.isSearched() && !viewWaiters.hasWaiterUpTo(stableSeqNo)) {
             // One batch is being indexed while the next one fills.
-            gauge.exemptOperations(2L * opened.index().getBatchOperationCount());
+            gauge.exemptOperations(2L * current.index().getBatchOperationCount());
         }
         return gauge.estimateOverdueNanos(Math.max(0, stableSeqNo - indexedSeqNo));
     }
 
     /** Builds segments for the primary, and blocks meanwhile. Throws a status 503 error if this copy lacks the operations. */
     ExportedSegments<IndexedRange> buildRange(long historyId, RangeRequest range) {
-        OpenIndex current = opened;
+        OpenIndex current = lifecycle.findOpenIndex();
         try (HistoryLease _ = history.acquireLease(range.firstSeqNo() - 1)) {
             if (current == null
                     || !sharing.isInSyncWith(historyId)
@@ -195,33 +161,35 @@ final class CopyIndexer implements DerivedData {
 
     /** Submits the tasks that are due. */
     synchronized void scheduleWork() {
-        if (closed || System.nanoTime() - retryNanos < 0) {
+        if (!lifecycle.acceptsTasks()) {
             return;
         }
         long stableSeqNo = history.getStableCheckpoint();
-        if (opened != null) {
-            scheduleTasks(opened, stableSeqNo);
-        } else if (runningTasks.isEmpty()
-                && (stableSeqNo >= 0 || viewWaiters.hasWaiterUpTo(-1) || commitWaiters.hasWaiterUpTo(-1))) {
-            submitTask(TaskKind.OPEN, pool.getFileExecutor(), this::openIndex);
+        OpenIndex current = lifecycle.findOpenIndex();
+        if (current != null) {
+            scheduleTasks(current, stableSeqNo);
+            return;
+        }
+        tasks.cancelReplaceableTask();
+        if (tasks.isIdle() && (stableSeqNo >= 0 || viewWaiters.hasWaiterUpTo(-1) || commitWaiters.hasWaiterUpTo(-1))) {
+            tasks.submitTask(CopyTasks.Kind.OPEN, pool.getFileExecutor(), this::openIndex);
         }
     }
 
     @Override
     public byte[] encodeSummary(long seqNo) {
-        return DynamicField.writeList(DynamicField.selectUpTo(releasedFields, seqNo), new WireWriter())
-                .toByteArray();
+        return lifecycle.encodeReleasedFields(seqNo);
     }
 
     @Override
     public void scrubFiles(LongConsumer progressListener) {
-        OpenIndex current = opened;
+        OpenIndex current = lifecycle.findOpenIndex();
         try {
             if (current != null) {
                 current.index().scrubFiles(progressListener);
             }
         } catch (IOException | CorruptDataException | InternalError e) {
-            if (Objects.equals(current, opened)) {
+            if (Objects.equals(current, lifecycle.findOpenIndex())) {
                 handleFailure(e);
             }
         }
@@ -229,15 +197,14 @@ final class CopyIndexer implements DerivedData {
 
     void close() {
         synchronized (this) {
-            closed = true;
             history.setDerivedData(null);
-            lease.close();
+            lifecycle.stop();
         }
-        closeIndex(createClosedError());
+        closeIndex(IndexLifecycle.createClosedError());
     }
 
     private void requestOffer(long seqNo, int minOperationCount, Duration timeout) {
-        OpenIndex current = opened;
+        OpenIndex current = lifecycle.findOpenIndex();
         if (current != null && seqNo - current.index().getIndexedSeqNo() >= minOperationCount) {
             sharing.updateRole(history.getStableCheckpoint());
             sharing.requestOffer(current.index().getIndexedSeqNo(), seqNo, timeout);
@@ -245,25 +212,28 @@ final class CopyIndexer implements DerivedData {
     }
 
     private synchronized CompletableFuture<ShardIndex> waitForVisibility(long seqNo) {
-        return opened != null
-                        && opened.index().getIndexedSeqNo() >= seqNo
-                        && opened.isVisible(history.getStableCheckpoint())
-                ? CompletableFuture.completedFuture(opened.index())
+        OpenIndex current = lifecycle.findOpenIndex();
+        return current != null
+                        && current.index().getIndexedSeqNo() >= seqNo
+                        && current.isVisible(history.getStableCheckpoint())
+                ? CompletableFuture.completedFuture(current.index())
                 : addWaiter(viewWaiters, seqNo);
     }
 
     private synchronized CompletableFuture<ShardIndex> addWaiter(IndexWaiters waiters, long seqNo) {
-        CompletableFuture<ShardIndex> future =
-                closed ? CompletableFuture.failedFuture(createClosedError()) : waiters.addWaiter(seqNo);
+        CompletableFuture<ShardIndex> future = lifecycle.isStopped()
+                ? CompletableFuture.failedFuture(IndexLifecycle.createClosedError())
+                : waiters.addWaiter(seqNo);
         scheduleWork();
         return future;
     }
 
     private long getBacklog() {
+        OpenIndex current = lifecycle.findOpenIndex();
         return Math.max(
                 0,
                 history.getStableCheckpoint()
-                        - (opened == null ? -1 : opened.index().getIndexedSeqNo()));
+                        - (current == null ? -1 : current.index().getIndexedSeqNo()));
     }
 
     private void scheduleTasks(OpenIndex current, long stableSeqNo) {
@@ -279,7 +249,7 @@ final class CopyIndexer implements DerivedData {
         if (commitWaiters.hasWaiterUpTo(indexedSeqNo)
                 || (late && index.hasUncommittedChanges())
                 || indexedSeqNo - index.getCommittedSeqNo() >= index.getBatchOperationCount()) {
-            submitTask(TaskKind.COMMIT, pool.getFileExecutor(), () -> commitIndex(current));
+            tasks.submitTask(CopyTasks.Kind.COMMIT, pool.getFileExecutor(), () -> commitIndex(current));
         }
     }
 
@@ -322,74 +292,26 @@ final class CopyIndexer implements DerivedData {
         SegmentOffer<MergedSegment> offer = sharing.merges.peekOffer();
         if (offer != null
                 && indexedSeqNo >= Math.max(offer.description().minimumSeqNo(), current.minimumVisibleSeqNo())) {
-            submitTask(
-                    TaskKind.MERGE,
+            tasks.submitTask(
+                    CopyTasks.Kind.MERGE,
                     pool.getTransferExecutor(),
                     () -> sharing.merges.importOffer(offer, files -> merger.importMerge(offer.description(), files)));
         } else if (mergeWaiters.hasWaiterUpTo(indexedSeqNo)
                 || (due && !(followingPrimary && sharing.isWaitingForMerge()))) {
-            submitTask(TaskKind.MERGE, pool.getExecutor(Priority.MERGE), () -> mergeSegments(current));
+            tasks.submitTask(CopyTasks.Kind.MERGE, pool.getExecutor(Priority.MERGE), () -> mergeSegments(current));
         }
     }
 
     private void submitIndexing(OpenIndex current, Executor executor, IORunnable extension) {
-        submitTask(TaskKind.INDEX, executor, () -> extendIndex(current, extension));
-    }
-
-    private void submitTask(TaskKind kind, Executor executor, IORunnable task) {
-        if (runningTasks.add(kind)) {
-            executor.execute(() -> runTask(kind, task));
-        }
-    }
-
-    private void runTask(TaskKind kind, IORunnable task) {
-        try {
-            task.run();
-        } catch (IOException | RuntimeException | InternalError e) { // A mapped read fails with InternalError.
-            handleFailure(e);
-        }
-        synchronized (this) {
-            runningTasks.remove(kind);
-            scheduleWork();
-        }
+        tasks.submitTask(CopyTasks.Kind.INDEX, executor, () -> extendIndex(current, extension));
     }
 
     private void openIndex() throws IOException {
-        // A closed predecessor's opening, which deletes files, must not overlap with this one.
-        synchronized (pool.getDirectoryLock(directory)) {
-            IndexResources resources = new IndexResources(settings.bufferBytes(), pool.getExecutor(Priority.REFRESH));
-            installIndex(OpenIndex.open(directory, source, resources, prepareOpening()));
-        }
-    }
-
-    /** Stops compaction, and returns whether the existing files must be discarded. */
-    private synchronized boolean prepareOpening() {
-        if (closed) {
-            throw createClosedError();
-        }
-        try (HistoryLease _ = lease) {
-            lease = history.acquireLease(-1);
-        }
-        return corrupt;
-    }
-
-    private synchronized void installIndex(OpenIndex index) throws IOException {
-        if (closed) {
-            index.index().close();
-            return;
-        }
-        opened = index;
-        corrupt = false;
-        gauge.exemptOperations(getBacklog());
-        lastCleanNanos = System.nanoTime();
-        releaseHistory(index.index());
-    }
-
-    /** Lets compaction proceed to the last commit. A commit that ends after its index was closed releases nothing. */
-    private synchronized void releaseHistory(ShardIndex index) {
-        if (opened != null && index.equals(opened.index())) {
-            releasedFields = index.getDynamicFields();
-            lease.advanceTo(index.getCommittedSeqNo());
+        OpenIndex loaded = lifecycle.loadIndex(pool, settings.bufferBytes());
+        synchronized (this) {
+            lifecycle.installIndex(loaded);
+            gauge.exemptOperations(getBacklog());
+            lastCleanNanos = System.nanoTime();
         }
     }
 
@@ -399,11 +321,15 @@ final class CopyIndexer implements DerivedData {
     }
 
     private void submitBacklog(OpenIndex current, Priority priority, long limitSeqNo) {
-        submitIndexing(current, pool.getExecutor(priority), () -> indexBacklog(current, priority, limitSeqNo));
+        IORunnable extension = () -> indexBacklog(current, priority, limitSeqNo);
+        if (priority == Priority.RECOVERY) {
+            tasks.submitReplaceableTask(pool.getExecutor(priority), () -> extendIndex(current, extension));
+        } else {
+            submitIndexing(current, pool.getExecutor(priority), extension);
+        }
     }
 
     private void indexBacklog(OpenIndex current, Priority priority, long limitSeqNo) throws IOException {
-
         ShardIndex index = current.index();
         sharing.updateRole(history.getStableCheckpoint());
         List<RemoteBuilder> remotes = sharing.getRemoteBuilders(current);
@@ -456,8 +382,7 @@ final class CopyIndexer implements DerivedData {
             index.commit();
             synchronized (this) {
                 lastCleanNanos = System.nanoTime();
-                failureCount = 0;
-                releaseHistory(index);
+                lifecycle.recordCommit(index);
             }
             committed.complete(index);
         } catch (IOException | RuntimeException e) {
@@ -467,36 +392,16 @@ final class CopyIndexer implements DerivedData {
     }
 
     private void handleFailure(Throwable failure) {
-        synchronized (this) {
-            // Metadata that has not arrived, or a history that is about to be closed, leaves the index intact.
-            if (closed || (failure instanceof StoreException error && error.getStatus() != 500)) {
-                retryNanos = Math.max(retryNanos, System.nanoTime() + METADATA_RETRY_NANOS);
-                return;
-            }
-            retryNanos = System.nanoTime() + (FAILURE_RETRY_NANOS << Math.min(failureCount++, MAX_BACKOFF_EXPONENT));
-            corrupt |= !(failure instanceof IOException);
-            LOGGER.warn(
-                    "search index {} failed and will be {}", directory, corrupt ? "rebuilt" : "opened again", failure);
+        if (lifecycle.recordFailure(failure)) {
+            closeIndex(createFailureError(failure));
         }
-        closeIndex(createFailureError(failure));
     }
 
     private void closeIndex(StoreException error) {
-        OpenIndex closing;
-        synchronized (this) {
-            closing = opened;
-            opened = null;
-        }
-        if (closing != null) {
-            IOUtils.closeWhileHandlingException(closing.index());
-        }
+        lifecycle.closeIndex();
         viewWaiters.failAll(error);
         commitWaiters.failAll(error);
         mergeWaiters.failAll(error);
-    }
-
-    private static StoreException createClosedError() {
-        return StoreException.ofUnavailableShard("search index is unavailable: its copy was closed");
     }
 
     private static StoreException createFailureError(Throwable failure) {

@@ -1,0 +1,83 @@
+package io.seqstore.node.indexing;
+
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
+
+/** The unfinished tasks of one copy, at most one of each kind. Thread-safe; listeners run outside the monitor. */
+final class CopyTasks {
+    enum Kind {
+        OPEN,
+        INDEX,
+        MERGE,
+        COMMIT
+    }
+
+    private final Set<Kind> activeKinds = EnumSet.noneOf(Kind.class);
+    private final Consumer<Throwable> failureListener;
+    private final Runnable completionListener;
+
+    /** A task of kind {@code INDEX} that has not started, and that any other task of that kind replaces. */
+    private @Nullable IORunnable replaceableTask;
+
+    CopyTasks(Consumer<Throwable> failureListener, Runnable completionListener) {
+        this.failureListener = failureListener;
+        this.completionListener = completionListener;
+    }
+
+    synchronized boolean isIdle() {
+        return activeKinds.isEmpty() && replaceableTask == null;
+    }
+
+    synchronized boolean isMerging() {
+        return activeKinds.contains(Kind.MERGE);
+    }
+
+    /** Does nothing if a task of {@code kind} is unfinished, unless that one is replaceable. */
+    synchronized void submitTask(Kind kind, Executor executor, IORunnable task) {
+        if (activeKinds.add(kind)) {
+            replaceableTask = kind == Kind.INDEX ? null : replaceableTask;
+            executor.execute(() -> runTask(kind, task));
+        }
+    }
+
+    /** Submits a task of kind {@code INDEX} to an executor that may delay it for longer than a search can wait. */
+    synchronized void submitReplaceableTask(Executor executor, IORunnable task) {
+        if (replaceableTask == null && !activeKinds.contains(Kind.INDEX)) {
+            replaceableTask = task;
+            executor.execute(() -> {
+                if (tryStartReplaceableTask(task)) {
+                    runTask(Kind.INDEX, task);
+                }
+            });
+        }
+    }
+
+    synchronized void cancelReplaceableTask() {
+        replaceableTask = null;
+    }
+
+    private synchronized boolean tryStartReplaceableTask(IORunnable task) {
+        if (!task.equals(replaceableTask)) {
+            return false;
+        }
+        replaceableTask = null;
+        return activeKinds.add(Kind.INDEX);
+    }
+
+    private void runTask(Kind kind, IORunnable task) {
+        try {
+            task.run();
+        } catch (IOException | RuntimeException | InternalError e) { // A mapped read fails with InternalError.
+            failureListener.accept(e);
+        }
+        synchronized (this) {
+            activeKinds.remove(kind);
+        }
+        completionListener.run();
+    }
+}

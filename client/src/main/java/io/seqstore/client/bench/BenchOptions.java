@@ -132,6 +132,12 @@ public final class BenchOptions {
             description = "Write throughput and latency for each second as CSV.")
     public @Nullable Path timelineFile;
 
+    @Option(
+            names = "--request-log",
+            paramLabel = "FILE",
+            description = "Write the completion time and latency of each request as CSV.")
+    public @Nullable Path requestLogFile;
+
     @Option(names = "--keep-indices", description = "Do not delete the indices at the end.")
     public boolean keepIndices;
 

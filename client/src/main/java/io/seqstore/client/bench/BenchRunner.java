@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one benchmark: creates the indices, warms up, measures, waits for deferred work, and checks the stored state. */
 public final class BenchRunner {
@@ -42,8 +44,11 @@ public final class BenchRunner {
 
         BenchCluster.Usage before = cluster.waitUntilIdle();
         LoadPhase phase = new LoadPhase(context, workload);
-        try (PrintWriter timeline = new PrintWriter(
-                options.timelineFile == null ? Writer.nullWriter() : Files.newBufferedWriter(options.timelineFile))) {
+        try (PrintWriter timeline = openCsvFile(options.timelineFile);
+                PrintWriter requestLog = openCsvFile(options.requestLogFile)) {
+            if (options.requestLogFile != null) {
+                phase.setRequestLog(requestLog);
+            }
             phase.runLoad(options.durationSeconds, random, timeline);
         }
         long drainStartNanos = System.nanoTime();
@@ -72,6 +77,10 @@ public final class BenchRunner {
             cluster.deleteIndices();
         }
         return report;
+    }
+
+    private static PrintWriter openCsvFile(@Nullable Path file) throws IOException {
+        return new PrintWriter(file == null ? Writer.nullWriter() : Files.newBufferedWriter(file), true);
     }
 
     /** Omits the figure if a node left, joined or visibly restarted, since part of its CPU time is then unknown. */

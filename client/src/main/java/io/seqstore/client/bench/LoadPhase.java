@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /** One period of load: the warm-up or the measurement. Latencies are in microseconds. */
 final class LoadPhase {
@@ -31,6 +32,7 @@ final class LoadPhase {
     private final Histogram latency = new Histogram(3);
     private final LongAdder documentCount = new LongAdder();
     private final AtomicLong nextRequestNumber = new AtomicLong();
+    private @Nullable PrintWriter requestLog;
     private long sampledDocumentCount;
     private double elapsedSeconds;
 
@@ -54,6 +56,12 @@ final class LoadPhase {
 
     SearchLoad getSearches() {
         return searches;
+    }
+
+    /** Call it before {@link #runLoad}, which then writes one CSV row for each request. */
+    void setRequestLog(PrintWriter writer) {
+        writer.println("epoch_millis,latency_micros");
+        requestLog = writer;
     }
 
     /** Sends the requests for {@code --preload} documents as fast as the cluster accepts them. */
@@ -137,8 +145,7 @@ final class LoadPhase {
             }
             sender.waitForBuildTime(intendedNanos);
             documentCount.add(workload.executeRequest(sender, random));
-            recorder.recordValue(
-                    (sender.getResponseNanos() - (fixedRate ? intendedNanos : sender.getSendNanos())) / 1000);
+            recordLatency(sender, fixedRate ? intendedNanos : sender.getSendNanos());
         }
     }
 
@@ -156,7 +163,7 @@ final class LoadPhase {
                 .startRequest(sender, random)
                 .thenAccept(answeredCount -> {
                     documentCount.add(answeredCount);
-                    recorder.recordValue((sender.getResponseNanos() - sender.getSendNanos()) / 1000);
+                    recordLatency(sender, sender.getSendNanos());
                     chainRequests(asyncWorkload, sender, random, endNanos, finished);
                 })
                 .whenComplete((ignored, failure) -> {
@@ -164,6 +171,14 @@ final class LoadPhase {
                         finished.completeExceptionally(failure);
                     }
                 });
+    }
+
+    private void recordLatency(RequestSender sender, long startNanos) {
+        long latencyMicros = (sender.getResponseNanos() - startNanos) / 1000;
+        recorder.recordValue(latencyMicros);
+        if (requestLog != null) {
+            requestLog.println(System.currentTimeMillis() + "," + latencyMicros);
+        }
     }
 
     private void recordSample(PrintWriter timeline) {

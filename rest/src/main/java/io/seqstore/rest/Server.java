@@ -23,8 +23,8 @@ import io.seqstore.rest.http.HttpLimits;
 import io.seqstore.rest.http.HttpServer;
 import io.seqstore.rest.http.HttpServices;
 import io.seqstore.rest.http.HttpStatistics;
-import io.seqstore.rest.http.MemoryBudget;
 import io.seqstore.rest.http.RequestFilter;
+import io.seqstore.rest.http.RequestResources;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.indices.AliasEndpoints;
 import io.seqstore.rest.indices.DataStreamEndpoints;
@@ -41,8 +41,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -63,7 +61,7 @@ public final class Server implements AutoCloseable {
     private static final long JOIN_WAIT_SECONDS = 3;
 
     private final Node node;
-    private final ExecutorService workers;
+    private final HttpServices services;
     private final LifecycleService lifecycle;
     private final HttpServer httpServer;
     private final CompletableFuture<Boolean> membership = new CompletableFuture<>();
@@ -84,31 +82,28 @@ public final class Server implements AutoCloseable {
     private Server(Node node, NodeSecurity security) throws IOException {
         this.node = node;
         Settings settings = node.getSettings();
-        workers = Executors.newFixedThreadPool(
-                settings.get(NodeSettings.NODE_PROCESSORS),
-                Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
+        int processorCount = settings.get(NodeSettings.NODE_PROCESSORS);
         Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
         RolloverService rollover = new RolloverService(catalog, node.getAdminService());
         HttpLimits limits = HttpLimits.from(settings);
-        HttpServices services = new HttpServices(
+        services = new HttpServices(
                 new Router(),
                 requireMembership(security.createRequestFilter(node::getMetadata)),
                 limits,
-                new MemoryBudget(limits.maxInFlightBytes()),
-                workers,
+                RequestResources.createForWrites(limits, processorCount),
+                RequestResources.createForReads(limits, processorCount),
                 new HttpStatistics(),
                 node.getTransport().getBusyPolling());
-        registerEndpoints(services, catalog, rollover);
+        registerEndpoints(catalog, rollover);
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
-        httpServer =
-                new HttpServer(address, settings.get(NodeSettings.NODE_PROCESSORS), security.createHttpTls(), services);
+        httpServer = new HttpServer(address, processorCount, security.createHttpTls(), services);
         lifecycle = new LifecycleService(settings, catalog, rollover);
         node.joinCluster(getHttpEndpoint()).thenRun(() -> membership.complete(true));
         LOGGER.info("node [{}] serves HTTP on {}", node.getName(), getHttpEndpoint());
     }
 
-    private void registerEndpoints(HttpServices services, Catalog catalog, RolloverService rollover) {
+    private void registerEndpoints(Catalog catalog, RolloverService rollover) {
         Router router = services.router();
         MetadataAccess metadataAccess = catalog.getMetadataAccess();
         NodeStatistics nodeStatistics = new NodeStatistics(node, services.statistics());
@@ -120,7 +115,7 @@ public final class Server implements AutoCloseable {
                         catalog,
                         node.getWriteService(),
                         node.getSearchService()::refreshShards,
-                        workers,
+                        services.writeResources().workers(),
                         services.limits().maxDocumentBytes())
                 .register(router);
         new GetEndpoints(metadataAccess, node.getGetService(), services.busyPolling()).register(router);
@@ -182,6 +177,7 @@ public final class Server implements AutoCloseable {
         node.leaveCluster();
         httpServer.close();
         node.close();
-        workers.shutdown();
+        services.writeResources().workers().shutdown();
+        services.readResources().workers().shutdown();
     }
 }

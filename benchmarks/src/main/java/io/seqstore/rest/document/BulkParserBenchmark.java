@@ -62,7 +62,8 @@ public class BulkParserBenchmark {
         LogGenerator generator = new LogGenerator(70, shape);
         for (long number = 0; number < BODY_COUNT * BULK_SIZE; number++) {
             if (number % BULK_SIZE == 0) {
-                bodies.add(new RequestBody(new MemoryBudget(Long.MAX_VALUE), Integer.MAX_VALUE, 0));
+                bodies.add(new RequestBody(
+                        new MemoryBudget("http.max_in_flight_bytes", Long.MAX_VALUE), Integer.MAX_VALUE, 0));
             }
             String item = requireNonNull(ACTION_LINES.get(action)).replace("KEY", generator.getTraceId(number)) + "\n"
                     + generator.getDocument(number) + "\n";

@@ -60,6 +60,11 @@ public final class GetService implements AutoCloseable {
                         : getRemoteDocument(nodeName, shardId, id));
     }
 
+    /** Returns whether {@code preference} forbids reading other copies than those that it names. */
+    public boolean isRestrictive(@Nullable String preference) {
+        return Preference.parse(preference, peers.getLocalNodeName()).onlyListedNodes();
+    }
+
     @Override
     public void close() {
         readExecutor.shutdown();

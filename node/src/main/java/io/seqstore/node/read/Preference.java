@@ -21,6 +21,7 @@ public record Preference(Set<String> shardNumbers, List<String> nodePatterns, bo
         }
         Set<String> shardNumbers = Set.of();
         List<String> nodePatterns = List.of();
+        boolean onlyListedNodes = false;
         for (String part : text.split("\\|")) {
             int argumentStart = part.indexOf(':') + 1;
             List<String> arguments = List.of(part.substring(argumentStart).split(","));
@@ -30,8 +31,9 @@ public record Preference(Set<String> shardNumbers, List<String> nodePatterns, bo
                 case "_only_local", "_local" -> nodePatterns = List.of(localNodeName);
                 default -> throw StoreException.ofIllegalArgument("[preference] does not support [" + text + "]");
             }
+            onlyListedNodes |= part.startsWith("_only_");
         }
-        return new Preference(shardNumbers, nodePatterns, text.contains("_only_"));
+        return new Preference(shardNumbers, nodePatterns, onlyListedNodes);
     }
 
     public boolean includesShard(ShardId shardId) {

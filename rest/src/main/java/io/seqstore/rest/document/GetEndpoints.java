@@ -36,8 +36,8 @@ public final class GetEndpoints {
     /** A get always returns the latest version, so {@code realtime} and {@code refresh} cannot change it. */
     private static final List<String> PARAMETERS =
             List.of("routing", "preference", "realtime", "refresh", "_source", "_source_includes", "_source_excludes");
-    /** A source is held as read, in the response, and in the socket's buffer. */
-    private static final long COPIES_PER_SOURCE = 3;
+    /** A result is held as read, in the response, and in the socket's buffer. */
+    private static final long COPIES_PER_RESULT = 3;
 
     /** Each window of an {@code _mget} waits for a read barrier. */
     private static final int MAX_CONCURRENT_GETS = 256;
@@ -55,7 +55,14 @@ public final class GetEndpoints {
             @Nullable String routing,
             @Nullable SourceFilter filter) {}
 
-    private record Result(Lookup lookup, String indexName, Optional<Document> document) {}
+    private record Result(Lookup lookup, String indexName, Optional<Document> document) {
+        int estimateJsonBytes() {
+            return 128
+                    + indexName.length()
+                    + lookup.id.length()
+                    + (document.isPresent() ? document.get().source().length : 0);
+        }
+    }
 
     public GetEndpoints(MetadataAccess metadataAccess, GetService getService, BusyPolling busyPolling) {
         this.busyPolling = busyPolling;
@@ -99,9 +106,9 @@ public final class GetEndpoints {
         return getService
                 .getDocument(index, lookup.id, lookup.routing, request.getParameter("preference"))
                 .thenApply(document -> {
-                    document.ifPresent(
-                            found -> request.getBody().reserveMemory(COPIES_PER_SOURCE * found.source().length));
-                    return new Result(lookup, index.name(), document);
+                    Result result = new Result(lookup, index.name(), document);
+                    request.getBody().reserveMemory(COPIES_PER_RESULT * result.estimateJsonBytes());
+                    return result;
                 });
     }
 
@@ -125,7 +132,7 @@ public final class GetEndpoints {
                 StoreException error = StoreException.from(failure);
                 unavailableCount += error.getStatus() == 503 ? 1 : 0;
                 boolean isPinnedCopyUnavailable = unavailableCount == lookups.size()
-                        && request.getParameter("preference", "").contains("_only_");
+                        && getService.isRestrictive(request.getParameter("preference"));
                 if (isPinnedCopyUnavailable || error.getStatus() == 413 || error.getStatus() == 429) {
                     throw error;
                 }
@@ -134,7 +141,9 @@ public final class GetEndpoints {
                         .put("_index", lookups.get(i).indexName)
                         .put("_id", lookups.get(i).id);
                 item.set("error", RestResponse.createErrorBody(error).get("error"));
-                output.appendRaw(item.toString());
+                String json = item.toString();
+                request.getBody().reserveMemory(COPIES_PER_RESULT * json.length());
+                output.appendRaw(json);
             }
         }
         return output.appendRaw("]}").toResponse(200, false);
@@ -191,8 +200,7 @@ public final class GetEndpoints {
     }
 
     private static RestResponse renderDocument(Result result) {
-        JsonOutput output = new JsonOutput(
-                256 + result.document.map(document -> document.source().length).orElse(0));
+        JsonOutput output = new JsonOutput(result.estimateJsonBytes());
         appendDocument(output, result);
         return output.toResponse(result.document.isPresent() ? 200 : 404, false);
     }

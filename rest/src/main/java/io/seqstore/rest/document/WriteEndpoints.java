@@ -79,6 +79,7 @@ public final class WriteEndpoints {
 
     private static Router.RouteBuilder addWriteRoute(Router router, String methods, String... paths) {
         return router.addRoute(Privilege.WRITE, methods, paths)
+                .markAsDocumentWrite()
                 .acceptParameters("refresh", "timeout", "wait_for_active_shards", "include_source_on_error");
     }
 

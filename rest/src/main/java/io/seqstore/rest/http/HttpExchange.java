@@ -41,14 +41,16 @@ final class HttpExchange {
     private final HttpServices services;
     private final HttpRequest head;
     private final long contentLengthBytes;
+    private RequestResources resources;
     private @Nullable Route route;
 
     HttpExchange(HttpServices services, HttpRequest head) {
         this.services = services;
         this.head = head;
+        resources = services.readResources();
         contentLengthBytes = head.decoderResult().isSuccess() ? HttpUtil.getContentLength(head, 0L) : 0;
         request = new RestRequest(
-                head, new RequestBody(services.budget(), services.limits().maxContentBytes(), contentLengthBytes));
+                head, new RequestBody(resources.budget(), services.limits().maxContentBytes(), contentLengthBytes));
         isKeepAlive = HttpUtil.isKeepAlive(head);
         isContinueExpected = HttpUtil.is100ContinueExpected(head);
     }
@@ -65,6 +67,10 @@ final class HttpExchange {
                         .thenCompose(authorizer -> CompletableFuture.failedFuture(noRoute));
             }
             route = matched;
+            if (matched.isDocumentWrite()) {
+                resources = services.writeResources();
+                request.getBody().setBudget(resources.budget());
+            }
             request.getBody().checkLength(contentLengthBytes);
             return services.filter()
                     .authenticate(request, matched.privilege())
@@ -84,7 +90,7 @@ final class HttpExchange {
         CompletableFuture<RestResponse> response = encoding == null || !request.hasBody()
                 ? invokeHandler()
                 : CompletableFuture.completedFuture(encoding)
-                        .thenComposeAsync(this::decodeAndInvokeHandler, services.workers());
+                        .thenComposeAsync(this::decodeAndInvokeHandler, resources.workers());
         return response.thenCompose(this::formatResponse).handle((result, failure) -> {
             services.statistics().activeRequests.decrement();
             return failure == null ? result : RestResponse.ofError(failure);
@@ -101,7 +107,7 @@ final class HttpExchange {
             return CompletableFuture.completedFuture(response);
         }
         return CompletableFuture.supplyAsync(
-                        () -> response.applyFormat(filter, isPretty, request.getBody()), services.workers())
+                        () -> response.applyFormat(filter, isPretty, request.getBody()), resources.workers())
                 .exceptionallyCompose(failure ->
                         request.notifyResponseLoss().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
     }

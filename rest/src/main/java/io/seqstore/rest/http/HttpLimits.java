@@ -16,6 +16,7 @@ public record HttpLimits(
         int maxContentBytes,
         int maxDocumentBytes,
         long maxInFlightBytes,
+        long maxInFlightReadBytes,
         int maxConnections,
         Duration transferTimeout,
         Duration idleTimeout) {
@@ -26,8 +27,10 @@ public record HttpLimits(
     private static final Setting<Long> MAX_DOCUMENT_SIZE =
             createSizeSetting("http.max_document_size", Math.min(16L << 20, HEAP_BYTES / 128), 16L << 20);
 
-    private static final Setting<Long> MAX_IN_FLIGHT_BYTES =
+    static final Setting<Long> MAX_IN_FLIGHT_BYTES =
             createSizeSetting("http.max_in_flight_bytes", HEAP_BYTES / 5, Long.MAX_VALUE / 2);
+    static final Setting<Long> MAX_IN_FLIGHT_READ_BYTES =
+            createSizeSetting("http.max_in_flight_read_bytes", HEAP_BYTES / 10, Long.MAX_VALUE / 2);
     private static final Setting<Integer> MAX_CONNECTIONS =
             Setting.ofInt("http.max_connections", Math.clamp(HEAP_BYTES >> 17, 1, 16_384), 1, Integer.MAX_VALUE);
     private static final Setting<Duration> TRANSFER_TIMEOUT = createTimeoutSetting("http.transfer_timeout", "60s");
@@ -37,6 +40,7 @@ public record HttpLimits(
             MAX_CONTENT_LENGTH,
             MAX_DOCUMENT_SIZE,
             MAX_IN_FLIGHT_BYTES,
+            MAX_IN_FLIGHT_READ_BYTES,
             MAX_CONNECTIONS,
             TRANSFER_TIMEOUT,
             IDLE_TIMEOUT);
@@ -46,6 +50,7 @@ public record HttpLimits(
                 settings.get(MAX_CONTENT_LENGTH).intValue(),
                 settings.get(MAX_DOCUMENT_SIZE).intValue(),
                 settings.get(MAX_IN_FLIGHT_BYTES),
+                settings.get(MAX_IN_FLIGHT_READ_BYTES),
                 settings.get(MAX_CONNECTIONS),
                 settings.get(TRANSFER_TIMEOUT),
                 settings.get(IDLE_TIMEOUT));

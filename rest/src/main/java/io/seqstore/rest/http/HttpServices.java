@@ -1,18 +1,18 @@
 package io.seqstore.rest.http;
 
 import io.seqstore.transport.BusyPolling;
-import java.util.concurrent.Executor;
 
 /**
  * What all connections of one HTTP server share.
  *
- * @param workers runs CPU-heavy request processing off the event loops; {@code budget} bounds its queue
+ * @param writeResources used only by document writes, so that no other request can delay or displace ingest
+ * @param readResources used by all other requests
  */
 public record HttpServices(
         Router router,
         RequestFilter filter,
         HttpLimits limits,
-        MemoryBudget budget,
-        Executor workers,
+        RequestResources writeResources,
+        RequestResources readResources,
         HttpStatistics statistics,
         BusyPolling busyPolling) {}

@@ -3,12 +3,15 @@ package io.seqstore.rest.http;
 import io.seqstore.common.StoreException;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the heap that all HTTP requests in flight hold. Thread-safe. */
+/** Bounds the heap that one class of HTTP requests holds. Thread-safe. */
 public final class MemoryBudget {
+    private final String settingName;
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
 
-    public MemoryBudget(long limitBytes) {
+    /** @param settingName the setting of {@code limitBytes}, for error messages */
+    public MemoryBudget(String settingName, long limitBytes) {
+        this.settingName = settingName;
         this.limitBytes = limitBytes;
     }
 
@@ -26,12 +29,12 @@ public final class MemoryBudget {
             throw new StoreException(
                     413,
                     "content_too_long_exception",
-                    "request needs more than http.max_in_flight_bytes=" + limitBytes + " bytes of memory");
+                    "request needs more than " + settingName + "=" + limitBytes + " bytes of memory");
         }
         if (reservedBytes.addAndGet(byteCount) > limitBytes) {
             reservedBytes.addAndGet(-byteCount);
             throw StoreException.ofOverload(
-                    "requests in flight would exceed http.max_in_flight_bytes=" + limitBytes + "; retry later");
+                    "requests in flight would exceed " + settingName + "=" + limitBytes + "; retry later");
         }
     }
 

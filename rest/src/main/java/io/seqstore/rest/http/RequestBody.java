@@ -24,8 +24,8 @@ public final class RequestBody {
 
     private static final int INFLATE_STEP_BYTES = 16 * 1024;
 
-    private final MemoryBudget budget;
     private final int maxLengthBytes;
+    private MemoryBudget budget;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private long declaredLengthBytes;
     private long reservedBytes;
@@ -64,6 +64,11 @@ public final class RequestBody {
             budget.reserveBytes(byteCount, reservedBytes);
             reservedBytes += byteCount;
         }
+    }
+
+    /** Requires that no memory is reserved yet. */
+    void setBudget(MemoryBudget routeBudget) {
+        budget = routeBudget;
     }
 
     void checkLength(long lengthBytes) {

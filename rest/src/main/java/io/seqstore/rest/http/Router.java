@@ -39,6 +39,7 @@ public final class Router {
         private final String methods;
         private final String[] paths;
         private final Set<String> parameters = new HashSet<>(COMMON_PARAMETERS);
+        private boolean isDocumentWrite;
 
         private RouteBuilder(Privilege privilege, String methods, String[] paths) {
             this.privilege = privilege;
@@ -56,8 +57,14 @@ public final class Router {
             return this;
         }
 
+        /** Runs the route on {@link HttpServices#writeResources}. */
+        public RouteBuilder markAsDocumentWrite() {
+            isDocumentWrite = true;
+            return this;
+        }
+
         public void handleAsync(RestHandler handler) {
-            Route route = new Route(privilege, Set.copyOf(parameters), handler);
+            Route route = new Route(privilege, Set.copyOf(parameters), isDocumentWrite, handler);
             for (String path : paths) {
                 for (String method : methods.split(",")) {
                     insertRoute(method, path, route);

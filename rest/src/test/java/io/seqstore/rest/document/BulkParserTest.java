@@ -64,7 +64,8 @@ class BulkParserTest {
     }
 
     private static List<String> describeItems(byte[] bytes) {
-        RequestBody body = new RequestBody(new MemoryBudget(1 << 20), 1 << 20, bytes.length);
+        RequestBody body =
+                new RequestBody(new MemoryBudget("http.max_in_flight_bytes", 1 << 20), 1 << 20, bytes.length);
         body.appendChunk(Unpooled.wrappedBuffer(bytes));
         try {
             WriteItems items = new BulkParser(body, Map.of("index", "default")::get, 1 << 20).parseItems();

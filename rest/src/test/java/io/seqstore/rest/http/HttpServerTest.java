@@ -34,7 +34,7 @@ class HttpServerTest {
     private final CompletableFuture<RestResponse> delayedResponse = new CompletableFuture<>();
     private final CompletableFuture<RestRequest> delayedRequest = new CompletableFuture<>();
     private final List<Socket> sockets = new ArrayList<>();
-    private MemoryBudget budget;
+    private HttpServices services;
     private HttpServer server;
 
     private void startServer(Map<String, String> settings) throws IOException {
@@ -44,13 +44,16 @@ class HttpServerTest {
                 .handleBlocking(request ->
                         RestResponse.ofText(200, request.getParameter("id") + "|" + request.getParameter("routing")));
         router.addRoute(Privilege.WRITE, "POST", "/_echo")
+                .markAsDocumentWrite()
                 .handleBlocking(request -> RestResponse.ofJson(request.parseJsonBody()));
         router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_secret")
                 .handleBlocking(request -> RestResponse.ofAcknowledged());
-        router.addRoute(Privilege.WRITE, "POST", "/_delayed").handleAsync(request -> {
-            delayedRequest.complete(request);
-            return delayedResponse;
-        });
+        router.addRoute(Privilege.WRITE, "POST", "/_delayed")
+                .markAsDocumentWrite()
+                .handleAsync(request -> {
+                    delayedRequest.complete(request);
+                    return delayedResponse;
+                });
         RequestFilter filter = (request, privilege) -> CompletableFuture.supplyAsync(() -> {
             if (privilege == Privilege.CLUSTER_ADMIN) {
                 throw new StoreException(401, "security_exception", "missing credential");
@@ -58,13 +61,12 @@ class HttpServerTest {
             return Authorizer.ALLOW_ALL;
         });
         HttpLimits limits = HttpLimits.from(new Settings(settings));
-        budget = new MemoryBudget(limits.maxInFlightBytes());
-        HttpServices services = new HttpServices(
+        services = new HttpServices(
                 router,
                 filter,
                 limits,
-                budget,
-                Thread::startVirtualThread,
+                RequestResources.createForWrites(limits, 1),
+                RequestResources.createForReads(limits, 1),
                 new HttpStatistics(),
                 new BusyPolling(1, 1));
         server = new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null, services);
@@ -78,7 +80,10 @@ class HttpServerTest {
         }
         server.close();
 
-        assertThat(budget.getReservedBytes()).isZero();
+        for (RequestResources resources : List.of(services.writeResources(), services.readResources())) {
+            resources.workers().shutdownNow();
+            assertThat(resources.budget().getReservedBytes()).isZero();
+        }
     }
 
     @Test
@@ -173,6 +178,13 @@ class HttpServerTest {
         delayedResponse.complete(RestResponse.ofAcknowledged());
         assertThat(readResponse(first)).contains(" 200 ");
         assertThat(sendRequest(second, "POST /_delayed", body, JSON_HEADER)).contains(" 200 ");
+    }
+
+    @Test
+    void decompressesWritesWhileAllReadWorkersAreBusy() throws IOException {
+        startServer(Map.of());
+        services.readResources().workers().execute(delayedResponse::join);
+        assertThat(sendCompressedBody(openSocket(), "{}")).contains(" 200 ");
     }
 
     @Test

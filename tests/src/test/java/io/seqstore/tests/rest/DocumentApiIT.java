@@ -93,6 +93,54 @@ class DocumentApiIT extends SharedCluster {
     }
 
     @Test
+    void acceptsBulksWhileSearchBodiesExhaustTheirMemoryBudget() throws IOException {
+        first.sendRequest("PUT /isolated/_doc/1 {}");
+        URI address = URI.create(first.client().getBaseUrl());
+        String padding = " ".repeat(1_000_000);
+        byte[] incompleteSearch = ("POST /isolated/_search HTTP/1.1\r\nContent-Type: application/json\r\n"
+                        + "Content-Length: 1000002\r\n\r\n" + padding)
+                .getBytes(UTF_8);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index < 60; index++) {
+                sockets.add(new Socket(address.getHost(), address.getPort()));
+                sockets.getLast().getOutputStream().write(incompleteSearch);
+            }
+            Polling.waitUntil(
+                    "a search is refused",
+                    () -> first.client()
+                                    .post("/isolated/_search", padding + "{}")
+                                    .status()
+                            == 429);
+
+            first.checkText(
+                    "POST /isolated/_bulk?filter_path=errors " + ("{'index':{}}\n{" + padding + "}\n").repeat(20),
+                    "{'errors':false}");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+        Polling.waitUntil(
+                "the budget is released",
+                () -> first.client().post("/isolated/_search", padding + "{}").status() == 200);
+    }
+
+    @Test
+    void chargesMultiGetErrorsToTheMemoryBudget() {
+        first.checkError(
+                "POST /" + "a".repeat(10_000) + "/_mget {'ids':[" + "'1',".repeat(50_000) + "'1']}",
+                413,
+                "http.max_in_flight_read_bytes");
+    }
+
+    @Test
+    void readsAnyCopyIfAPreferredNodeIsAbsent() {
+        first.sendRequest("PUT /preferred/_doc/1 {}");
+        second.checkStatus("GET /preferred/_doc/1?preference=_prefer_nodes:read_only_1", 200);
+    }
+
+    @Test
     void keepsNumberTextInFilteredResponses() {
         String source = "{'n':[7,-0,-0.0,1e2,0.0000001,1e-99999999999]}";
         first.sendRequest("PUT /numbers/_doc/1 " + source);
@@ -259,7 +307,9 @@ class DocumentApiIT extends SharedCluster {
         first.checkError(
                 "POST /limits/_bulk " + "{'index':{}}\n{}\n".repeat(1_000_000), 413, "http.max_in_flight_bytes");
         first.checkError(
-                "POST /limits/_mget {'docs':[" + "{},".repeat(6_000_000) + "{}]}", 413, "http.max_in_flight_bytes");
+                "POST /limits/_mget {'docs':[" + "{},".repeat(6_000_000) + "{}]}",
+                413,
+                "http.max_in_flight_read_bytes");
         first.checkStatus(
                 "POST /limits/_bulk?pipeline=" + "p".repeat(10_000) + " " + "{'index':{}}\n{}\n".repeat(50_000), 413);
         String line = "{'index':{}}\n{'text':'" + "a".repeat(1000) + "'}\n";

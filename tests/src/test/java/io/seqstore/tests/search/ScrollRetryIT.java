@@ -24,7 +24,7 @@ class ScrollRetryIT {
     @BeforeAll
     static void startCluster() throws Exception {
         cluster = TestCluster.builder(3)
-                .withSetting("http.max_in_flight_bytes", "32mb")
+                .withSetting("http.max_in_flight_read_bytes", "32mb")
                 .withSetting("search.memory_limit", "128mb")
                 .start();
         client = cluster.getClient("node-2");

@@ -45,13 +45,15 @@ public final class Catalog {
     /**
      * Resolves an expression as {@link IndexResolver} does. Stale metadata would omit new indices from a pattern, alias or
      * data stream, or report one as missing, so only the name of a known index is resolved without the controller.
+     *
+     * @param isQuorumRequired false to accept the result of {@link MetadataAccess#fetchReportMetadata}
      */
     public CompletableFuture<ResolvedIndices> resolveIndices(
-            @Nullable String expression, IndexOptions options, Predicate<String> isAllowed) {
+            @Nullable String expression, IndexOptions options, Predicate<String> isAllowed, boolean isQuorumRequired) {
         ClusterMetadata local = metadataAccess.getMetadata();
         CompletableFuture<ClusterMetadata> current = expression != null && local.findIndex(expression) != null
                 ? CompletableFuture.completedFuture(local)
-                : metadataAccess.fetchReadMetadata();
+                : isQuorumRequired ? metadataAccess.fetchConfirmedMetadata() : metadataAccess.fetchReportMetadata();
         return current.thenApply(metadata -> new ResolvedIndices(
                 metadata, new IndexResolver(metadata, options, isAllowed).resolveIndices(expression)));
     }

@@ -27,12 +27,16 @@ import java.util.function.Predicate;
 public final class MetadataAccess {
     private static final int WAIT_FOR_VERSION_MESSAGE = 120;
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
-    private static final long READ_FETCH_TIMEOUT_MILLIS = 500;
+    private static final long REPORT_FETCH_TIMEOUT_MILLIS = 500;
     private static final Duration CONFLICT_RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final int SAMPLED_PEER_COUNT = 8;
 
+    private static final Duration ALIAS_CHECK_STEP_TIMEOUT = Duration.ofMillis(200);
+
     private final ControllerClient controller;
     private final Transport transport;
+    /** A change waits {@link #PEER_TIMEOUT} for a silent node, so that node's last check has expired by then. */
+    private final RecentCheck aliasCheck = new RecentCheck(this::checkForNewerMetadata, PEER_TIMEOUT, System::nanoTime);
 
     private record PeerState(long metadataVersion, long wallClockMillis) {}
 
@@ -60,25 +64,48 @@ public final class MetadataAccess {
     }
 
     /**
-     * As {@link #fetchConfirmedMetadata}, but keeps reads available without a controller quorum: the local metadata is
-     * then used if every other data node answers and has no newer version, because no newer index can hold a document.
+     * As {@link #fetchConfirmedMetadata}, but keeps reports available without a controller quorum: the local metadata
+     * is then used if every other data node answers and has no newer version. They can all be stale together, so an
+     * answer about documents must not depend on it.
      */
-    public CompletableFuture<ClusterMetadata> fetchReadMetadata() {
+    public CompletableFuture<ClusterMetadata> fetchReportMetadata() {
         return fetchConfirmedMetadata()
                 .copy()
-                .orTimeout(READ_FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .orTimeout(REPORT_FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> confirmMetadataWithDataNodes());
     }
 
     private CompletableFuture<ClusterMetadata> confirmMetadataWithDataNodes() {
-        ClusterMetadata local = getMetadata();
+        boolean isInitialized = getMetadata().getVersion() > 0;
         List<Endpoint> dataNodes = listPeers(node -> node.descriptor().hasDataRole());
-        return queryPeers(dataNodes, 0).thenCompose(peers -> {
-            boolean isCurrent = local.getVersion() > 0
-                    && peers.size() == dataNodes.size()
-                    && peers.stream().allMatch(peer -> peer.metadataVersion <= local.getVersion());
-            return isCurrent ? CompletableFuture.completedFuture(local) : fetchConfirmedMetadata();
+        return queryPeers(dataNodes, 0, PEER_TIMEOUT).thenCompose(peers -> {
+            boolean isCurrent = isInitialized && peers.size() == dataNodes.size() && !hasNewerVersion(peers);
+            return isCurrent ? CompletableFuture.completedFuture(getMetadata()) : fetchConfirmedMetadata();
         });
+    }
+
+    /**
+     * Returns metadata for a write to an alias, which must not depend on a controller quorum. A node that was paused or
+     * cut off catches up first, or fails with status 503, if the controller or a sampled peer has a newer version.
+     */
+    public CompletableFuture<ClusterMetadata> fetchAliasWriteMetadata() {
+        return aliasCheck.requireSuccess().thenApply(_ -> getMetadata());
+    }
+
+    private CompletableFuture<ClusterMetadata> checkForNewerMetadata() {
+        CompletableFuture<ClusterMetadata> confirmed = fetchConfirmedMetadata();
+        return confirmed
+                .copy()
+                .orTimeout(ALIAS_CHECK_STEP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> samplePeers(ALIAS_CHECK_STEP_TIMEOUT)
+                        .thenCompose(peers -> peers.isEmpty() || hasNewerVersion(peers)
+                                ? confirmed
+                                : CompletableFuture.completedFuture(getMetadata())));
+    }
+
+    private boolean hasNewerVersion(List<PeerState> peers) {
+        return peers.stream()
+                .anyMatch(peer -> peer.metadataVersion > getMetadata().getVersion());
     }
 
     /** Commits the changes that {@code planner} derives from current metadata, planning again after a conflict. Blocks. */
@@ -95,7 +122,7 @@ public final class MetadataAccess {
                 if (!changes.stream()
                         .allMatch(change -> change instanceof MetadataChange.CreateIndex
                                 || change instanceof MetadataChange.RequireEntry)) {
-                    queryPeers(listPeers(NodeMetadata::isReachable), committed.getVersion())
+                    queryPeers(listPeers(NodeMetadata::isReachable), committed.getVersion(), PEER_TIMEOUT)
                             .join();
                 }
                 return committed;
@@ -124,7 +151,7 @@ public final class MetadataAccess {
      * expires no data. Blocks.
      */
     LongSummaryStatistics sampleClocksMillis() {
-        LongSummaryStatistics clocks = samplePeers().join().stream()
+        LongSummaryStatistics clocks = samplePeers(PEER_TIMEOUT).join().stream()
                 .mapToLong(PeerState::wallClockMillis)
                 .summaryStatistics();
         clocks.accept(FaultPoints.getWallClockMillis());
@@ -139,14 +166,14 @@ public final class MetadataAccess {
                 .toList();
     }
 
-    private CompletableFuture<List<PeerState>> samplePeers() {
+    private CompletableFuture<List<PeerState>> samplePeers(Duration timeout) {
         List<Endpoint> peers = new ArrayList<>(listPeers(NodeMetadata::isReachable));
         Collections.shuffle(peers);
-        return queryPeers(peers.subList(0, Math.min(peers.size(), SAMPLED_PEER_COUNT)), 0);
+        return queryPeers(peers.subList(0, Math.min(peers.size(), SAMPLED_PEER_COUNT)), 0, timeout);
     }
 
     /** Returns the states of the peers that reach {@code minimumVersion} in time. */
-    private CompletableFuture<List<PeerState>> queryPeers(List<Endpoint> peers, long minimumVersion) {
+    private CompletableFuture<List<PeerState>> queryPeers(List<Endpoint> peers, long minimumVersion, Duration timeout) {
         return Futures.collectSuccesses(
                 peers,
                 peer -> transport
@@ -155,7 +182,7 @@ public final class MetadataAccess {
                                 Lane.SEARCH,
                                 WAIT_FOR_VERSION_MESSAGE,
                                 new WireWriter().writeVarLong(minimumVersion),
-                                PEER_TIMEOUT)
+                                timeout)
                         .thenApply(reader -> new PeerState(reader.readVarLong(), reader.readLong())));
     }
 }

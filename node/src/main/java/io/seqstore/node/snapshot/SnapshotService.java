@@ -96,7 +96,7 @@ public final class SnapshotService {
     }
 
     public Map<String, String> fetchLocations() {
-        return LOCATIONS.getValues(metadataAccess.fetchReadMetadata().join());
+        return LOCATIONS.getValues(metadataAccess.fetchReportMetadata().join());
     }
 
     private String fetchLocation(String repositoryName) {
@@ -120,7 +120,7 @@ public final class SnapshotService {
             Function<ClusterMetadata, List<IndexMetadata>> indexSelector,
             boolean includeGlobalState)
             throws IOException {
-        ClusterMetadata metadata = metadataAccess.fetchReadMetadata().join();
+        ClusterMetadata metadata = metadataAccess.fetchReportMetadata().join();
         Snapshot started = describeSnapshot(
                 Repository.validateName(name), metadata, indexSelector.apply(metadata), includeGlobalState);
         DirectoryLock lock = repository.acquireLock();

@@ -188,7 +188,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     /** rsyslog stops sending while this fails, so it answers without a controller quorum, as writes do. */
     private RestResponse renderHealth(RestRequest request) {
         ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReadMetadata().join();
+                catalog.getMetadataAccess().fetchReportMetadata().join();
         return CatEndpoints.<JsonNode>createTimestampedTable()
                 .addColumn("cluster,cl", row -> row.get("cluster_name").asText())
                 .addColumn("status,st", row -> row.get("status").asText())
@@ -237,7 +237,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     private RestResponse renderTemplates(RestRequest request) {
         List<String> patterns = List.of(request.getParameter("name", "*").split(","));
         ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReadMetadata().join();
+                catalog.getMetadataAccess().fetchReportMetadata().join();
         return TEMPLATES.renderRows(
                 request,
                 Stream.of(Templates.LEGACY, Templates.COMPOSABLE)
@@ -247,7 +247,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     }
 
     private List<NodeRow> fetchNodeRows(Predicate<NodeMetadata> isSelected) throws IOException {
-        List<NodeMetadata> members = catalog.getMetadataAccess().fetchReadMetadata().join().getNodes().stream()
+        List<NodeMetadata> members = catalog.getMetadataAccess().fetchReportMetadata().join().getNodes().stream()
                 .filter(isSelected.and(NodeMetadata::isReachable))
                 .toList();
         Map<String, ObjectNode> statistics = nodeStatistics.fetchStatistics(members);
@@ -273,7 +273,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
         List<String> patterns = List.of(request.getParameter("name", "*").split(","));
         List<AliasRow> rows = new ArrayList<>();
         IndexGroup.ENTRIES
-                .getValues(catalog.getMetadataAccess().fetchReadMetadata().join())
+                .getValues(catalog.getMetadataAccess().fetchReportMetadata().join())
                 .forEach((name, group) -> {
                     if (!group.isDataStream() && Wildcards.matchesAny(patterns, name)) {
                         group.members().forEach(member -> rows.add(new AliasRow(name, member)));

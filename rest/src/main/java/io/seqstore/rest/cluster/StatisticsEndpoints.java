@@ -107,7 +107,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                 })
                 .toList();
         ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReadMetadata().join();
+                catalog.getMetadataAccess().fetchReportMetadata().join();
         for (String selector : request.getListParameter("nodes")) {
             if (patterns.contains(selector)
                     && metadata.getNodes().stream().noneMatch(member -> Wildcards.matches(selector, member.name()))) {

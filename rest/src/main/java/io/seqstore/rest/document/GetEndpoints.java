@@ -92,10 +92,10 @@ public final class GetEndpoints {
         return fetchMetadata(lookup.indexName).thenCompose(metadata -> executeLookup(request, metadata, lookup));
     }
 
-    /** Only current metadata can tell that an index does not exist. */
+    /** Only current metadata can tell that an index does not exist, or which index an alias names. */
     private CompletableFuture<ClusterMetadata> fetchMetadata(String indexName) {
         ClusterMetadata local = metadataAccess.getMetadata();
-        return IndexNames.isInUse(local, indexName)
+        return local.findIndex(indexName) != null
                 ? CompletableFuture.completedFuture(local)
                 : metadataAccess.fetchConfirmedMetadata();
     }

@@ -41,14 +41,23 @@ final class WriteTarget {
     /** Resolves the name, creating its index or data stream if necessary. The result never fails. */
     CompletableFuture<?> resolveIndex(Catalog catalog, Predicate<String> isAllowed) {
         return CompletableFuture.completedFuture(catalog.getMetadataAccess().getMetadata())
-                .thenCompose(local -> IndexNames.isInUse(local, name.text)
-                        ? CompletableFuture.completedFuture(local)
-                        : createTarget(catalog, isAllowed))
+                .thenCompose(local -> fetchMetadata(catalog, local, isAllowed))
                 .thenAccept(metadata -> bindIndex(metadata, isAllowed))
                 .exceptionally(error -> {
                     failure = StoreException.from(error);
                     return null;
                 });
+    }
+
+    private CompletableFuture<ClusterMetadata> fetchMetadata(
+            Catalog catalog, ClusterMetadata local, Predicate<String> isAllowed) {
+        if (!IndexNames.isInUse(local, name.text)) {
+            return createTarget(catalog, isAllowed);
+        }
+        // The previous write index of a data stream stays a member, so stale metadata hides no document there.
+        return local.findIndex(name.text) != null || IndexGroup.isDataStream(local, name.text)
+                ? CompletableFuture.completedFuture(local)
+                : catalog.getMetadataAccess().fetchAliasWriteMetadata();
     }
 
     private CompletableFuture<ClusterMetadata> createTarget(Catalog catalog, Predicate<String> isAllowed) {

@@ -174,7 +174,7 @@ public record AliasEndpoints(Catalog catalog) {
 
     private RestResponse resolveNames(RestRequest request) {
         ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReadMetadata().join();
+                catalog.getMetadataAccess().fetchReportMetadata().join();
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode indices = response.putArray("indices");
         ArrayNode aliases = response.putArray("aliases");

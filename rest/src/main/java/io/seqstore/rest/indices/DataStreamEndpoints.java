@@ -63,7 +63,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
 
     private RestResponse getDataStreams(RestRequest request) {
         ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReadMetadata().join();
+                catalog.getMetadataAccess().fetchReportMetadata().join();
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode dataStreams = response.putArray("data_streams");
         for (String name : selectDataStreams(metadata, request)) {

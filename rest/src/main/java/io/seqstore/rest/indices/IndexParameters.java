@@ -29,15 +29,17 @@ public final class IndexParameters {
         return catalog.resolveIndices(
                         request.getParameter("index"),
                         IndexOptions.parse(request::getParameter),
-                        request::isIndexAllowed)
+                        request::isIndexAllowed,
+                        /* isQuorumRequired= */ true)
                 .join();
     }
 
-    /** As {@link #resolveIndices}, but wildcards also match hidden indices by default, as befits a report. */
+    /** As {@link #resolveIndices}, but for a report: it needs no quorum, and wildcards match hidden indices. */
     public static Catalog.ResolvedIndices resolveAllIndices(Catalog catalog, RestRequest request) {
         IndexOptions options = IndexOptions.parse(name ->
                 name.equals("expand_wildcards") ? request.getParameter(name, "all") : request.getParameter(name));
-        return catalog.resolveIndices(request.getParameter("index"), options, request::isIndexAllowed)
+        return catalog.resolveIndices(
+                        request.getParameter("index"), options, request::isIndexAllowed, /* isQuorumRequired= */ false)
                 .join();
     }
 

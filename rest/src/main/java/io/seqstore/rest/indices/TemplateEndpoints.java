@@ -90,7 +90,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
 
     private RestResponse getValues(RestRequest request, Resource resource) {
         Map<String, JsonNode> values =
-                selectValues(metadataAccess.fetchReadMetadata().join(), request, resource);
+                selectValues(metadataAccess.fetchReportMetadata().join(), request, resource);
         values.replaceAll((name, value) -> normalizeSettings(request, value));
         return RestResponse.ofJson(resource.renderer.apply(values));
     }

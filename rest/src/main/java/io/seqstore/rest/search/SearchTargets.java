@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the indices and copies that a request names. {@code parameters} are its query parameters or a multi-search header. */
 record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nullable String> parameters) {
+    private static final Setting<Boolean> ALLOW_PARTIAL_RESULTS =
+            Setting.ofBoolean("allow_partial_search_results", false);
+
     SearchTargets(Catalog catalog, RestRequest request) {
         this(catalog, request, request::getParameter);
     }
@@ -33,7 +36,10 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
 
     private CompletableFuture<List<IndexMetadata>> resolveConfirmedIndices() {
         return catalog.resolveIndices(
-                        parameters.apply("index"), IndexOptions.parse(parameters), request::isIndexAllowed)
+                        parameters.apply("index"),
+                        IndexOptions.parse(parameters),
+                        request::isIndexAllowed,
+                        !Boolean.TRUE.equals(parseAllowPartialResults()))
                 .thenApply(resolved -> resolved.indices().stream()
                         .map(RestoreBlock::requireRestored)
                         .toList());
@@ -84,18 +90,18 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
             }
         }
         String routing = parameters.apply("routing");
-        String allowPartial = parameters.apply("allow_partial_search_results");
         return new SearchRequest(
                 indices,
                 // A scroll modifies its body, which another attempt may need.
                 scrollKeepAlive == null ? body : body.deepCopy(),
                 parameters.apply("preference"),
                 routing == null || routing.isEmpty() ? List.of() : List.of(routing.split(",")),
-                allowPartial == null
-                        ? null
-                        : (allowPartial.isEmpty()
-                                || Setting.ofBoolean("allow_partial_search_results", false)
-                                        .parseValue(allowPartial)),
+                parseAllowPartialResults(),
                 scrollKeepAlive);
+    }
+
+    private @Nullable Boolean parseAllowPartialResults() {
+        String text = parameters.apply(ALLOW_PARTIAL_RESULTS.key());
+        return text == null ? null : (text.isEmpty() || ALLOW_PARTIAL_RESULTS.parseValue(text));
     }
 }

@@ -158,7 +158,7 @@ public final class SecurityEndpoints {
     private RestResponse listApiKeys() {
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode keys = response.putArray("api_keys");
-        API_KEYS.getValues(metadataAccess.fetchReadMetadata().join())
+        API_KEYS.getValues(metadataAccess.fetchReportMetadata().join())
                 .forEach((id, key) -> keys.add(renderApiKey(id, key)
                         .put("creation", key.creationMillis())
                         .put("invalidated", false)
@@ -192,7 +192,7 @@ public final class SecurityEndpoints {
             RestRequest request, EntryType<T> type, BiFunction<String, T, JsonNode> renderer) {
         List<String> names = request.getListParameter("name");
         ObjectNode response = Json.MAPPER.createObjectNode();
-        type.getValues(metadataAccess.fetchReadMetadata().join()).forEach((name, value) -> {
+        type.getValues(metadataAccess.fetchReportMetadata().join()).forEach((name, value) -> {
             if (names.isEmpty() || names.contains(name)) {
                 response.set(name, renderer.apply(name, value));
             }

@@ -17,6 +17,10 @@ import org.junit.jupiter.api.Test;
 
 /** Indices and copies that come and go while a node is absent. */
 class MetadataChangeIT {
+    private static final String ALIAS_SWITCH = """
+            {"actions": [{"remove": {"index": "app-old", "alias": "app"}},
+                         {"add": {"index": "app-new", "alias": "app"}}]}""";
+
     @Test
     void isolatedNodeDeniesNoNewIndexAndRevivesNoDeletedIndex() throws Exception {
         try (FaultScenario scenario = FaultScenario.start()) {
@@ -51,6 +55,80 @@ class MetadataChangeIT {
                             .status())
                     .isEqualTo(404);
 
+            scenario.checkPromises();
+        }
+    }
+
+    /** The data nodes that are cut off agree with each other, so they cannot tell that their metadata is stale. */
+    @Test
+    void resolvesNoPatternOrAliasFromStaleMetadata() throws Exception {
+        try (FaultScenario scenario =
+                FaultScenario.start(TestCluster.builder(4).withDedicatedControllers(), new WorkloadOptions())) {
+            JsonClient stale = scenario.cluster.getClient("node-1");
+            JsonClient current = scenario.cluster.getClient("node-4");
+            stale.put("/_cluster/drain/node-4", null).requireSuccess();
+            scenario.waitUntilOutOfSync("node-4", "node-1");
+            scenario.stopNode("node-4");
+            waitUntil(
+                    "node-4 is removed",
+                    () -> stale.delete("/_cluster/nodes/node-4").isSuccessful());
+            scenario.eraseDisk("node-4");
+            stale.put("/app-old", "{\"aliases\": {\"app\": {}}}").requireSuccess();
+            stale.put("/app/_doc/1?refresh=true", "{}").requireSuccess();
+            scenario.cluster.waitForGreen();
+
+            for (String name : scenario.getDataNodesExcept("node-4")) {
+                scenario.blockBothWays(name, "controller-1", "controller-2", "controller-3", "node-4");
+            }
+            scenario.cluster.startNodes("node-4");
+            waitUntil(
+                    "node-4 is the only data node",
+                    () -> current.get("/_cat/nodes?h=name")
+                            .text()
+                            .lines()
+                            .filter(name -> name.startsWith("node-"))
+                            .map(String::strip)
+                            .toList()
+                            .equals(List.of("node-4")));
+            current.put("/app-new", "{\"settings\": {\"number_of_replicas\": 0}}")
+                    .requireSuccess();
+            current.post("/_aliases", ALIAS_SWITCH).requireSuccess();
+            current.put("/app/_doc/1?refresh=true", "{}").requireSuccess();
+
+            assertThat(Stream.of("/app-*/_count", "/app/_search", "/app/_doc/1", "/app-*/_refresh")
+                            .gather(Gatherers.mapConcurrent(4, stale::get)))
+                    .allMatch(response -> response.status() == 503);
+            assertThat(Stream.of(
+                                    "/app-old/_count",
+                                    "/app-old/_doc/1",
+                                    "/app-*/_search?allow_partial_search_results=true")
+                            .map(stale::get))
+                    .allMatch(response -> response.status() == 200);
+
+            scenario.recoverCluster();
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    @Test
+    void refusesAWriteToAnAliasIfAPeerHasNewerMetadata() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            JsonClient stale = scenario.cluster.getClient("node-1");
+            JsonClient current = scenario.cluster.getClient("node-2");
+            current.put("/app-old", "{\"aliases\": {\"app\": {}}}").requireSuccess();
+            current.put("/app-new", "{}").requireSuccess();
+            stale.put("/app/_doc/1", "{}").requireSuccess();
+
+            scenario.blockBothWays("node-1", "controller-1", "controller-2", "controller-3");
+            current.post("/_aliases", ALIAS_SWITCH).requireSuccess();
+            assertThat(stale.put("/app/_doc/2", "{}").status()).isEqualTo(503);
+
+            scenario.recoverCluster();
+            assertThat(stale.put("/app/_doc/2", "{}")
+                            .requireSuccess()
+                            .path("_index")
+                            .asText())
+                    .isEqualTo("app-new");
             scenario.checkPromises();
         }
     }

@@ -92,6 +92,9 @@ class PartitionIT {
     void keepsServingWithoutAControllerQuorum() throws Exception {
         try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
             for (int round = 0; round < ROUND_COUNT; round++) {
+                scenario.cluster.getClient().put("/app-1/_doc/1", "{}").requireSuccess();
+                scenario.cluster.getClient().put("/app-1/_alias/app", null).requireSuccess();
+                scenario.cluster.waitForGreen();
                 String primary = scenario.findPrimaryNode();
                 String leader = scenario.findControllerLeader(primary);
                 scenario.cutPower(leader, leader.equals("controller-1") ? "controller-2" : "controller-1");
@@ -104,6 +107,7 @@ class PartitionIT {
                                 .path("count")
                                 .asLong())
                         .isPositive();
+                client.post("/app/_doc", "{}").requireSuccess();
 
                 scenario.killNodes(primary);
                 scenario.runWorkload(1_000);

@@ -42,7 +42,7 @@ final class StorageRecovery implements WalVisitor {
             for (ShardId shardId : directories.listShards()) {
                 CopyDirectories.markCorrupt(directories.resolveDirectory(shardId), e.toString());
             }
-            disk.deleteRecursively(path);
+            WriteAheadLog.rebuildControlFile(disk, path, config.getWalFileBytes(), config.walSalt());
             return new WriteAheadLog(disk, path, config.getWalFileBytes(), config.walSalt());
         }
     }
@@ -89,6 +89,11 @@ final class StorageRecovery implements WalVisitor {
                 throw new CorruptDataException(reason);
             });
         }
+    }
+
+    @Override
+    public List<RecordRange> listRetainedRanges() {
+        return List.copyOf(recordRanges.values());
     }
 
     private void applyIfUnflushed(ShardId shardId, long endPosition, Consumer<StoredCopy> action) throws IOException {

@@ -17,6 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopySalvageTest {
+private static final ShardId OTHER_SHARD_ID = new ShardId(1, 1);
+
     private final TestStorage test = new TestStorage(1);
     private final List<String> damageReports = new ArrayList<>();
     private final List<String> expectedOperations;
@@ -36,18 +38,49 @@ class CopySalvageTest {
     @Test
     void logRetainsRecordsOfCorruptCopyUntilItIsDeleted() throws IOException {
         var _ = test.copy.guard.failCopy(new CorruptDataException("injected"));
-        for (int restart = 0; restart < 3; restart++) {
-            StoredCopy otherCopy = test.storage.createCopy(new ShardId(1, 1), CopyModel.createEmptyState());
-            new CopyModel().writeStableBatches(test.storage, otherCopy, 50, test.random);
-            test.storage.flushAll();
-            test.restartAfterPowerLoss();
-        }
+writeToOtherCopyAndRestart();
         assertThat(salvageOperations()).isEqualTo(expectedOperations);
         assertThat(damageReports).isEmpty();
 
         test.storage.deleteCopy(TestStorage.SHARD_ID);
         test.storage.flushAll();
         assertThat(test.findFiles(".wal")).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startKeepsLogWhoseControlFileIsDamaged(boolean missing) throws IOException {
+        Path controlPath = test.findFiles("control").getFirst();
+        if (missing) {
+            test.disk.deleteRecursively(controlPath);
+        } else {
+            test.disk.corruptByte(controlPath, 9);
+        }
+        test.restartProcess();
+        writeToOtherCopyAndRestart();
+
+        assertThat(test.storage.listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+        assertThat(salvageOperations()).isEqualTo(expectedOperations);
+    }
+
+    @Test
+    void startKeepsLogThatIsShorterThanAManifest() throws IOException {
+        List<Path> earlierFiles = test.findFiles(".wal");
+        test.storage.context.wal.sealFile();
+        StoredCopy otherCopy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
+        otherCopy.appendState(2, 1, -1);
+        otherCopy.flush();
+        for (Path path : test.findFiles(".wal")) {
+            if (!earlierFiles.contains(path)) {
+                test.disk.deleteRecursively(path);
+            }
+        }
+        test.restartProcess();
+        writeToOtherCopyAndRestart();
+
+        assertThat(test.storage.listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+        assertThat(salvageOperations()).isEqualTo(expectedOperations);
+        assertThat(damageReports).isNotEmpty();
     }
 
     @ParameterizedTest
@@ -85,6 +118,15 @@ class CopySalvageTest {
         }
         assertThat(lossCount).isPositive();
     }
+
+private void writeToOtherCopyAndRestart() throws IOException {
+        for (int restart = 0; restart < 3; restart++) {
+            StoredCopy otherCopy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
+            new CopyModel().writeStableBatches(test.storage, otherCopy, 50, test.random);
+            test.storage.flushAll();
+            test.restartAfterPowerLoss();
+        }
+}
 
     private List<String> salvageOperations() throws IOException {
         List<String> operations = new ArrayList<>();

@@ -40,7 +40,7 @@ final class WalDirectory {
         Path controlPath = directory.resolve(CONTROL_FILE_NAME);
         if (newFormat != null && files.isEmpty() && !disk.exists(controlPath)) {
             format = newFormat;
-            writeControlFile(0, List.of());
+            writeControlFile(disk, directory, format, 0, List.of());
         } else {
             disk.syncDirectory(directory);
             WireReader reader = FileFormat.WAL_CONTROL.readFile(disk, controlPath);
@@ -50,6 +50,22 @@ final class WalDirectory {
         }
         liveFiles.addAll(files);
         retireFiles();
+    }
+
+    /** See {@link WriteAheadLog#rebuildControlFile}. The salt of {@code newFormat} is used only if no file reveals one. */
+    static void rebuildControlFile(Disk disk, Path directory, WalFormat newFormat) throws IOException {
+        List<Long> files = WalFormat.listFiles(disk, directory);
+        WalFormat format = newFormat;
+        for (long startPosition : files) {
+            Path path = directory.resolve(WalFormat.formatFileName(startPosition));
+            try (WalFile file = new WalFile(disk.openForRead(path), newFormat, startPosition)) {
+                WalFile.Sectors header = file.readSectors(startPosition, WalFormat.FRAME_HEADER_BYTES);
+                if (!header.hasStaleStamp() && WalFormat.getPreviousEndPosition(header.payload(), 0) == startPosition) {
+                    format = new WalFormat(WalFormat.decodeSalt(header.payload(), 0), newFormat.sectorBytes());
+                }
+            }
+        }
+        writeControlFile(disk, directory, format, files.isEmpty() ? 0 : files.getFirst(), List.of());
     }
 
     WalFormat getFormat() {
@@ -113,7 +129,7 @@ final class WalDirectory {
         }
         List<RetainedFile> newRetainedFiles = selectRetainedFiles(newFirstPosition, retainedRanges);
         if (newFirstPosition > firstPosition || newRetainedFiles.size() < retainedFiles.size()) {
-            writeControlFile(newFirstPosition, newRetainedFiles);
+            writeControlFile(disk, directory, format, newFirstPosition, newRetainedFiles);
             retainedFiles = newRetainedFiles;
             firstPosition = newFirstPosition;
             FaultPoints.hit("wal.trim_committed");
@@ -150,7 +166,7 @@ final class WalDirectory {
         }
     }
 
-    private void writeControlFile(long position, List<RetainedFile> files) throws IOException {
+    private static void writeControlFile(Disk disk, Path directory, WalFormat format, long position, List<RetainedFile> files) throws IOException {
         FileFormat.WAL_CONTROL.writeFile(
                 disk,
                 directory.resolve(CONTROL_FILE_NAME),

@@ -60,8 +60,12 @@ record WalFormat(int salt, int sectorBytes) {
     /** Returns the body length, or {@link #INVALID_FRAME} unless this is a header written at {@code position}. */
     int decodeFrameHeader(byte[] bytes, int offset, long position) {
         boolean valid = alignToSector(getPreviousEndPosition(bytes, offset)) == position
-                && LittleEndian.getInt(bytes, offset + 12) == (salt ^ Checksums.computeCrc32c(bytes, offset, 12));
+                && decodeSalt(bytes, offset) == salt;
         return valid ? LittleEndian.getInt(bytes, offset + 8) : INVALID_FRAME;
+    }
+
+    static int decodeSalt(byte[] bytes, int headerOffset) {
+        return LittleEndian.getInt(bytes, headerOffset + 12) ^ Checksums.computeCrc32c(bytes, headerOffset, 12);
     }
 
     static long getPreviousEndPosition(byte[] bytes, int headerOffset) {

@@ -2,6 +2,7 @@ package io.seqstore.storage.wal;
 
 import io.seqstore.common.ShardId;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the content of the log during recovery, in order. Each position is that of the end of the affected bytes. */
@@ -10,4 +11,9 @@ public interface WalVisitor {
 
     /** Reports damage to synced data. A null {@code shardId} means that records of any copy may be lost. */
     void onCorruption(@Nullable ShardId shardId, long endPosition, String reason) throws IOException;
+
+    /** Returns the records to keep when recovery abandons a log that has lost its end. */
+    default List<RecordRange> listRetainedRanges() {
+        return List.of();
+    }
 }

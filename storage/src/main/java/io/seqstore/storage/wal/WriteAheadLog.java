@@ -61,13 +61,23 @@ public final class WriteAheadLog implements Closeable {
      * @param newSalt an unpredictable value, used only if the log is new
      */
     public WriteAheadLog(Disk disk, Path path, long fileBytes, int newSalt) throws IOException {
-        int sectorBytes =
-                (int) Math.min(WalFormat.MAX_SECTOR_BYTES, Long.highestOneBit(fileBytes / MIN_SECTORS_PER_FILE));
-        directory = new WalDirectory(disk, path, new WalFormat(newSalt, sectorBytes));
+directory = new WalDirectory(disk, path, createFormat(fileBytes, newSalt));
         this.fileBytes = fileBytes;
         writeBuffer = fileBytes < MAX_WRITE_BUFFER_BYTES
                 ? ByteBuffer.allocate((int) fileBytes)
                 : ByteBuffer.allocateDirect(MAX_WRITE_BUFFER_BYTES);
+    }
+
+    /**
+     * Replaces a damaged control file with one that includes every log file, so that their records stay readable. Whether
+     * a file is missing is then unknown.
+     */
+    public static void rebuildControlFile(Disk disk, Path path, long fileBytes, int newSalt) throws IOException {
+        WalDirectory.rebuildControlFile(disk, path, createFormat(fileBytes, newSalt));
+    }
+
+    private static WalFormat createFormat(long fileBytes, int salt) {
+        return new WalFormat(salt, (int) Math.min(WalFormat.MAX_SECTOR_BYTES, Long.highestOneBit(fileBytes / MIN_SECTORS_PER_FILE)));
     }
 
     /**
@@ -85,7 +95,7 @@ public final class WriteAheadLog implements Closeable {
                             + " was durable");
             endPosition = minimumEndPosition;
             directory.createFile(endPosition).close();
-            directory.trimFiles(endPosition, List.of());
+            directory.trimFiles(endPosition, visitor.listRetainedRanges());
         }
         appendedPosition = endPosition;
         durablePosition = endPosition;

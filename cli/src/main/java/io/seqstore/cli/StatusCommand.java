@@ -3,10 +3,13 @@ package io.seqstore.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.cli.console.Terminal;
+import io.seqstore.client.ClientResponse;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,23 +23,46 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
-    @Option(names = "--watch", description = "Redraw each second until every copy is in sync.")
+    @Option(names = "--watch", description = "Redraw each second until the node answers and every copy is in sync.")
     boolean watch;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (RestClient client = connection.openClient()) {
             while (true) {
-                JsonNode overview = client.getJson("/_cluster/overview");
-                System.out.print(watch && Terminal.isInteractive() ? "\033[H\033[2J" : "");
-                printOverview(overview);
-                boolean green = overview.path("status").asText().equals("green");
-                if (!watch || (green && overview.path("recovery_count").asInt() == 0)) {
-                    return green ? 0 : 1;
+                JsonNode overview = fetchOverview(client);
+                if (overview != null) {
+                    System.out.print(watch && Terminal.isInteractive() ? "\033[H\033[2J" : "");
+                    printOverview(overview);
+                    boolean green = overview.path("status").asText().equals("green");
+                    if (!watch || (green && overview.path("recovery_count").asInt() == 0)) {
+                        return green ? 0 : 1;
+                    }
                 }
                 Thread.sleep(1000);
             }
         }
+    }
+
+    /** With {@code --watch}, returns null while the node is restarting or has no controller quorum. */
+    private @Nullable JsonNode fetchOverview(RestClient client) throws IOException {
+        String reason;
+        try {
+            ClientResponse response = client.sendRequest("GET", "/_cluster/overview", "");
+            if (response.isSuccessful()) {
+                return response.parseJson();
+            } else if (!watch || response.status() != 503) {
+                throw new IOException(response.describeError());
+            }
+            reason = response.describeError();
+        } catch (ConnectException e) {
+            if (!watch) {
+                throw e;
+            }
+            reason = String.valueOf(e.getMessage());
+        }
+        printLine("waiting: %s", reason);
+        return null;
     }
 
     private static void printOverview(JsonNode overview) {

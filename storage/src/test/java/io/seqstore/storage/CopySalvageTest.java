@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopySalvageTest {
-private static final ShardId OTHER_SHARD_ID = new ShardId(1, 1);
+    private static final ShardId OTHER_SHARD_ID = new ShardId(1, 1);
 
     private final TestStorage test = new TestStorage(1);
     private final List<String> damageReports = new ArrayList<>();
@@ -38,7 +38,7 @@ private static final ShardId OTHER_SHARD_ID = new ShardId(1, 1);
     @Test
     void logRetainsRecordsOfCorruptCopyUntilItIsDeleted() throws IOException {
         var _ = test.copy.guard.failCopy(new CorruptDataException("injected"));
-writeToOtherCopyAndRestart();
+        writeToOtherCopyAndRestart();
         assertThat(salvageOperations()).isEqualTo(expectedOperations);
         assertThat(damageReports).isEmpty();
 
@@ -119,14 +119,14 @@ writeToOtherCopyAndRestart();
         assertThat(lossCount).isPositive();
     }
 
-private void writeToOtherCopyAndRestart() throws IOException {
+    private void writeToOtherCopyAndRestart() throws IOException {
         for (int restart = 0; restart < 3; restart++) {
             StoredCopy otherCopy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
             new CopyModel().writeStableBatches(test.storage, otherCopy, 50, test.random);
             test.storage.flushAll();
             test.restartAfterPowerLoss();
         }
-}
+    }
 
     private List<String> salvageOperations() throws IOException {
         List<String> operations = new ArrayList<>();

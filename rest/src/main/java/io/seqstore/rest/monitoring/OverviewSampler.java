@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.node.Node;
@@ -11,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Samples the cluster on demand, at most once a second however many status pages are open. */
+/** Samples the cluster on demand, at most once a second or per change of health, however many status pages are open. */
 final class OverviewSampler {
     private static final long MIN_INTERVAL_MILLIS = 900;
     private static final long MAX_INTERVAL_MILLIS = 15_000;
@@ -24,27 +25,36 @@ final class OverviewSampler {
         this.node = node;
     }
 
-    synchronized JsonNode getOverview() {
+    /** Fails with status 503 unless a controller confirms the metadata, because local metadata can show dead nodes as in sync. */
+    JsonNode getOverview() {
+        if (!node.isReady()) {
+            throw new StoreException(
+                    503,
+                    "master_not_discovered_exception",
+                    "node [" + node.getName() + "] is not a member of its cluster");
+        }
+        return sampleIfOutdated(node.getController().fetchLatestMetadata().join());
+    }
+
+    private synchronized JsonNode sampleIfOutdated(ClusterMetadata metadata) {
+        String status =
+                ClusterSample.formatConstant(ClusterHealth.ofCluster(metadata).status());
         ClusterSample previous = latestSample;
         if (previous == null || getNowMillis() - previous.getTimeMillis() > MAX_INTERVAL_MILLIS) {
-            previous = takeSample();
+            previous = takeSample(metadata);
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MIN_INTERVAL_MILLIS / 2));
-        } else if (getNowMillis() - previous.getTimeMillis() < MIN_INTERVAL_MILLIS) {
+        } else if (getNowMillis() - previous.getTimeMillis() < MIN_INTERVAL_MILLIS
+                && latestOverview.path("status").asText().equals(status)) {
             return latestOverview;
         }
-        latestSample = takeSample();
+        latestSample = takeSample(metadata);
         latestOverview = latestSample
                 .renderOverview(previous)
                 .put("cluster_name", node.getSettings().get(NodeSettings.CLUSTER_NAME));
         return latestOverview;
     }
 
-    private ClusterSample takeSample() {
-        ClusterMetadata metadata = node.getMetadata();
-        if (metadata.getClusterUuid().isEmpty()) {
-            throw new StoreException(
-                    503, "master_not_discovered_exception", "node [" + node.getName() + "] has not joined a cluster");
-        }
+    private ClusterSample takeSample(ClusterMetadata metadata) {
         return new ClusterSample(
                 metadata,
                 node.getAdminService().getCopyStatistics(metadata.getIndices()).join(),

@@ -166,7 +166,8 @@ final class WalDirectory {
         }
     }
 
-    private static void writeControlFile(Disk disk, Path directory, WalFormat format, long position, List<RetainedFile> files) throws IOException {
+    private static void writeControlFile(
+            Disk disk, Path directory, WalFormat format, long position, List<RetainedFile> files) throws IOException {
         FileFormat.WAL_CONTROL.writeFile(
                 disk,
                 directory.resolve(CONTROL_FILE_NAME),

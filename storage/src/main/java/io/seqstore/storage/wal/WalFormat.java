@@ -59,8 +59,8 @@ record WalFormat(int salt, int sectorBytes) {
 
     /** Returns the body length, or {@link #INVALID_FRAME} unless this is a header written at {@code position}. */
     int decodeFrameHeader(byte[] bytes, int offset, long position) {
-        boolean valid = alignToSector(getPreviousEndPosition(bytes, offset)) == position
-                && decodeSalt(bytes, offset) == salt;
+        boolean valid =
+                alignToSector(getPreviousEndPosition(bytes, offset)) == position && decodeSalt(bytes, offset) == salt;
         return valid ? LittleEndian.getInt(bytes, offset + 8) : INVALID_FRAME;
     }
 

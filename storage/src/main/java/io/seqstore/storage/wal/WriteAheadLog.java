@@ -61,7 +61,7 @@ public final class WriteAheadLog implements Closeable {
      * @param newSalt an unpredictable value, used only if the log is new
      */
     public WriteAheadLog(Disk disk, Path path, long fileBytes, int newSalt) throws IOException {
-directory = new WalDirectory(disk, path, createFormat(fileBytes, newSalt));
+        directory = new WalDirectory(disk, path, createFormat(fileBytes, newSalt));
         this.fileBytes = fileBytes;
         writeBuffer = fileBytes < MAX_WRITE_BUFFER_BYTES
                 ? ByteBuffer.allocate((int) fileBytes)
@@ -77,7 +77,8 @@ directory = new WalDirectory(disk, path, createFormat(fileBytes, newSalt));
     }
 
     private static WalFormat createFormat(long fileBytes, int salt) {
-        return new WalFormat(salt, (int) Math.min(WalFormat.MAX_SECTOR_BYTES, Long.highestOneBit(fileBytes / MIN_SECTORS_PER_FILE)));
+        return new WalFormat(
+                salt, (int) Math.min(WalFormat.MAX_SECTOR_BYTES, Long.highestOneBit(fileBytes / MIN_SECTORS_PER_FILE)));
     }
 
     /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -142,8 +143,11 @@ class NodeTest {
                         index,
                         WriteItem.of(WriteAction.UPDATE, "key", null),
                         "{\"doc\":{\"value\":" + value + "}}"));
+        double previousFailureCount = readFailureCount();
 
         BulkResults results = executeBulk(node, bulk);
+
+        assertThat(readFailureCount()).isEqualTo(previousFailureCount);
 
         assertThat(IntStream.rangeClosed(0, 40)).allMatch(itemIndex -> results.getVersion(itemIndex) == itemIndex + 1);
         assertSourceOnEveryCopy(index, "key", createSource(40, 1 << 20));
@@ -153,6 +157,13 @@ class NodeTest {
                         .readOverlappingBatches(0, 40, Integer.MAX_VALUE))
                 .isNotEmpty()
                 .allMatch(batch -> batch.getOperationCount() <= 8);
+    }
+
+    private static double readFailureCount() {
+        CounterSnapshot counter = (CounterSnapshot) node.getMetricsRegistry()
+                .scrape(name -> name.startsWith("seqstore_ingest_failures"))
+                .get(0);
+        return counter.getDataPoints().getFirst().getValue();
     }
 
     @Test

@@ -92,9 +92,15 @@ public final class DistributedSearch implements AutoCloseable {
         if (scrollTotalHits < 0) {
             page.addTargets(targets);
         } else {
+            // Only a failure that the client has been told of removes a shard, because a refused page is repeated.
+            Set<ShardTarget> failedTargets =
+                    failures.stream().map(ShardFailure::target).collect(Collectors.toSet());
             openContexts.forEach((context, contextTargets) -> {
-                if (!contextTargets.isEmpty()) {
-                    page.addContext(context.nodeName, context.contextId, contextTargets);
+                List<ShardTarget> remainingTargets = contextTargets.stream()
+                        .filter(target -> !failedTargets.contains(target))
+                        .toList();
+                if (!remainingTargets.isEmpty()) {
+                    page.addContext(context.nodeName, context.contextId, remainingTargets);
                 }
             });
         }
@@ -158,8 +164,6 @@ public final class DistributedSearch implements AutoCloseable {
                 throw failure.error();
             }
         }
-        failures.removeIf(earlier ->
-                pageFailures.stream().anyMatch(failure -> failure.target().equals(earlier.target())));
         failures.addAll(pageFailures);
     }
 
@@ -225,7 +229,9 @@ public final class DistributedSearch implements AutoCloseable {
         @Override
         void readResponse(String nodeName, long contextId, List<ShardTarget> succeededTargets, WireReader reader) {
             RemoteContext context = new RemoteContext(nodeName, contextId);
-            openContexts.put(context, succeededTargets);
+            if (scrollTotalHits < 0) {
+                openContexts.put(context, succeededTargets);
+            }
             succeededTargets.forEach(target -> contextsByShard.put(target.shardIndex(), context));
             queryResult.mergeFrom(reader, task);
             if (reader.readBoolean()) {

@@ -54,14 +54,19 @@ final class QueryHandler {
                 contextId,
                 context,
                 CompletableFuture.completedFuture(new WireWriter())
-                        .thenCompose(response -> fetchHits(context, start, end, task, response)));
+                        .thenCompose(response -> fetchHits(
+                                context, requireNonNull(context.takePendingFetch()), start, end, task, response)));
     }
 
     /** Renders a range of the node's hits, shards in parallel, and appends them to {@code response}. */
     private CompletableFuture<WireWriter> fetchHits(
-            SearchContext context, int start, int end, SearchTask task, WireWriter response) {
-        SearchContext.PendingFetch fetch = requireNonNull(context.pendingFetch);
-        context.pendingFetch = null;
+            SearchContext context,
+            SearchContext.PendingFetch fetch,
+            int start,
+            int end,
+            SearchTask task,
+            WireWriter response) {
+
         List<Hit> hits = fetch.hits().subList(start, end);
         Map<Hit, byte[]> renderedHits = Collections.synchronizedMap(new IdentityHashMap<>(hits.size()));
         Collection<List<Hit>> hitsByShard =
@@ -124,15 +129,17 @@ final class QueryHandler {
             QueryResult result = phase.getResult();
             result.writeTo(response);
             int hitCount = result.getHits().size();
-            context.pendingFetch = new SearchContext.PendingFetch(source, result.getHits());
+            SearchContext.PendingFetch fetch = new SearchContext.PendingFetch(source, result.getHits());
             context.isScroll = request.isScroll();
             context.setKeepAlive(request.keepAlive());
             // The body's timeout limits only the query phase.
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);
             response.writeBoolean(fetchesNow);
-            return fetchesNow
-                    ? fetchHits(context, 0, hitCount, task, response)
-                    : CompletableFuture.completedFuture(response);
+            if (fetchesNow) {
+                return fetchHits(context, fetch, 0, hitCount, task, response);
+            }
+            context.setPendingFetch(task, fetch);
+            return CompletableFuture.completedFuture(response);
         }
     }
 }

@@ -18,10 +18,11 @@ final class SearchContext {
     record PendingFetch(SearchSource source, List<Hit> hits) {}
 
     final Map<Integer, ShardView> viewsByShardIndex = new ConcurrentHashMap<>();
-    volatile @Nullable PendingFetch pendingFetch;
+
     volatile boolean isScroll;
     private volatile long expiryNanos;
     private SearchTask task;
+    private @Nullable PendingFetch pendingFetch;
     private int referenceCount = 2;
 
     SearchContext(SearchTask task) {
@@ -46,6 +47,23 @@ final class SearchContext {
         task.close();
         task = nextTask;
         return true;
+    }
+
+    /** Ignores the outcome of a request that a retry has replaced, which could otherwise overwrite that of the retry. */
+    synchronized void setPendingFetch(SearchTask requestTask, PendingFetch fetch) {
+        if (requestTask.equals(task)) {
+            pendingFetch = fetch;
+        }
+    }
+
+    synchronized boolean hasPendingFetch() {
+        return pendingFetch != null;
+    }
+
+    synchronized @Nullable PendingFetch takePendingFetch() {
+        PendingFetch fetch = pendingFetch;
+        pendingFetch = null;
+        return fetch;
     }
 
     synchronized void cancelTask() {

@@ -66,7 +66,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
             if (failure != null) {
                 logIfUnexpected(StoreException.from(failure));
             }
-            if (context.pendingFetch == null && !context.isScroll) {
+            if (!context.hasPendingFetch() && !context.isScroll) {
                 contexts.removeContext(contextId);
             }
             context.releaseReference();

@@ -103,7 +103,7 @@ final class ShardRequestRunner {
         private void finishRequest(ShardResponse response) {
             pendingRequests.remove(this);
             load.recordResponse(response.results(), ShardLoop.getMonotonicMillis());
-            metrics.recordResponse(request, response.results(), System.nanoTime() - startNanos);
+            metrics.recordLatency(System.nanoTime() - startNanos);
             onResponse.accept(response);
         }
     }

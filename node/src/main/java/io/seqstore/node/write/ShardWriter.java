@@ -37,12 +37,14 @@ final class ShardWriter {
 
     private final ShardLoop loop;
     private final ShardRequestRunner runner;
+    private final WriteMetrics metrics;
     private final Map<MergeKey, MergeQueue> mergeQueues = new HashMap<>();
     private final WriteRequest.Builder mergeBuilder = new WriteRequest.Builder();
 
-    ShardWriter(ShardLoop loop, ShardRequestRunner runner) {
+    ShardWriter(ShardLoop loop, ShardRequestRunner runner, WriteMetrics metrics) {
         this.loop = loop;
         this.runner = runner;
+        this.metrics = metrics;
         // A stuck request must not hold back later ones for more than a tick.
         loop.addPoller(() -> List.copyOf(mergeQueues.values()).forEach(MergeQueue::sendGroups));
     }
@@ -72,6 +74,19 @@ final class ShardWriter {
             WriteRequest request,
             long deadlineMillis,
             Consumer<ShardResponse> onResponse) {
+        sendUntilExecuted(shardId, index, load, request, deadlineMillis, response -> {
+            metrics.recordResults(request, response.results());
+            onResponse.accept(response);
+        });
+    }
+
+    private void sendUntilExecuted(
+            ShardId shardId,
+            IndexMetadata index,
+            ShardLoad load,
+            WriteRequest request,
+            long deadlineMillis,
+            Consumer<ShardResponse> onResponse) {
         runner.startRequest(shardId, load, request, deadlineMillis, response -> {
             DeferredItems deferred = DeferredItems.findIn(response);
             if (deferred == null) {
@@ -79,7 +94,7 @@ final class ShardWriter {
                 return;
             }
             WriteRequest remainder = deferred.buildRequest(request, generateRequestId(shardId, index));
-            sendRequest(shardId, index, load, remainder, deadlineMillis, resent -> {
+            sendUntilExecuted(shardId, index, load, remainder, deadlineMillis, resent -> {
                 deferred.setResults(resent.results());
                 onResponse.accept(response);
             });

@@ -49,7 +49,8 @@ final class WriteMetrics {
                 .register(registry);
     }
 
-    void recordResponse(WriteRequest request, WriteResults results, long durationNanos) {
+    /** Call once per item, with its final result. */
+    void recordResults(WriteRequest request, WriteResults results) {
         long failureCount = results.hasFailures()
                 ? IntStream.range(0, results.getItemCount())
                         .filter(index -> results.getOutcome(index) == WriteOutcome.FAILED)
@@ -58,6 +59,9 @@ final class WriteMetrics {
         acknowledgedItems.inc(results.getItemCount() - failureCount);
         failedItems.inc(failureCount);
         sourceBytes.inc(request.getSources().getRawBytes());
+    }
+
+    void recordLatency(long durationNanos) {
         latency.observe(durationNanos / 1e9);
     }
 

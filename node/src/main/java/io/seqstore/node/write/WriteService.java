@@ -31,7 +31,7 @@ public final class WriteService {
                 new WriteAdmission(
                         loops, pressure, metrics, Runtime.getRuntime().maxMemory() / 16));
         writers = loops.getLoops().stream()
-                .map(loop -> new ShardWriter(loop, new ShardRequestRunner(loop, peers, primaries, metrics)))
+                .map(loop -> new ShardWriter(loop, new ShardRequestRunner(loop, peers, primaries, metrics), metrics))
                 .toList();
     }
 

@@ -117,12 +117,16 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
             Map<String, IndexMetadata> indices =
                     request.indices().stream().collect(Collectors.toMap(IndexMetadata::name, index -> index));
             try (DistributedSearch search = service.openSearch(request)) {
+                List<JsonNode> hits = List.of();
                 while (failures.isEmpty() && deletedCount < maxDeletedCount) {
-                    List<JsonNode> hits = readNextPage(search);
+                    hits = hits.isEmpty() ? readNextPage(search) : hits;
                     if (hits.isEmpty()) {
                         break;
                     }
-                    deleteHits(hits, indices);
+                    // The rest of the page replaces the hits that turn out to conflict.
+                    int hitCount = (int) Math.min(hits.size(), maxDeletedCount - deletedCount);
+                    deleteHits(hits.subList(0, hitCount), indices);
+                    hits = hits.subList(hitCount, hits.size());
                 }
             }
         }
@@ -132,9 +136,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                 SearchResult page = search.executePage(task);
                 totalCount = Math.min(maxDeletedCount, page.getTotalHits());
                 List<JsonNode> hits = new ArrayList<>();
-                for (BytesRef hit : page.getRenderedHits().stream()
-                        .limit(maxDeletedCount - deletedCount)
-                        .toList()) {
+                for (BytesRef hit : page.getRenderedHits()) {
                     hits.add(Json.MAPPER.readTree(hit.bytes, hit.offset, hit.length));
                 }
                 return hits;

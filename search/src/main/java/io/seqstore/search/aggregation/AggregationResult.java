@@ -20,6 +20,10 @@ interface AggregationResult {
     /** Writes the fields of the result's JSON object. */
     void renderFields(RenderContext context) throws IOException;
 
+    static boolean selectsSingleValue(List<String> path) {
+        return path.isEmpty() || path.equals(List.of("value"));
+    }
+
     /** Returns the value that {@code path} selects for ordering buckets. */
     default double getOrderValue(List<String> path) {
         throw StoreException.ofIllegalArgument(

@@ -158,7 +158,9 @@ final class CardinalityAggregation implements Aggregation {
 
         @Override
         public double getOrderValue(List<String> path) {
-            return (double) getCardinality();
+            return AggregationResult.selectsSingleValue(path)
+                    ? (double) getCardinality()
+                    : AggregationResult.super.getOrderValue(path);
         }
 
         @Override

@@ -55,7 +55,7 @@ final class CompositeAggregator extends BucketAggregator {
 
     /** A value whose type no shard has would precede or follow every key, so the request is refused. */
     private void checkAfterType(CompositeSource source, ValueSource values, @Nullable TypedValue value) {
-        if (value == null || source.scale() != null || values.getResultFormat() == null) {
+        if (value == null || source.scale() != null || !values.isMapped()) {
             return;
         }
         FieldErrors errors = context.getShard().getFieldErrors();

@@ -56,10 +56,7 @@ record CompositeSource(
     }
 
     TypedValue toKey(ValueType type, long encodedValue) {
-        if (scale == null && type == ValueType.DATE_NANOS) {
-            // A key is shown in milliseconds, and has to be valid in "after".
-            return TypedValue.ofNumber(ValueType.DATE, (long) type.toDouble(encodedValue));
-        }
+
         return scale == null
                 ? TypedValue.ofNumber(type, encodedValue)
                 : TypedValue.ofNumber(scale.getKeyType(), scale.getKey(type, encodedValue));

@@ -42,7 +42,8 @@ record FieldOptions(
         ValueType unmappedType = missing == null || !missing.isNumber()
                 ? ValueType.STRING
                 : missing.isIntegralNumber() ? ValueType.LONG : ValueType.DOUBLE;
-        return applyMissing(ValueSource.resolve(context.getShard(), field, unmappedType));
+        return applyMissing(
+                ValueSource.resolve(context.getShard(), field, unmappedType).truncateNanoseconds());
     }
 
     ValueSource resolveNumbers(AggregationContext context, ValueType unmappedType) {

@@ -140,7 +140,10 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
 
         @Override
         public double getOrderValue(List<String> path) {
-            return getMetric(type.endsWith("stats") && !path.isEmpty() ? path.getFirst() : type);
+            if (type.endsWith("stats") && path.size() == 1) {
+                return getMetric(path.getFirst());
+            }
+            return AggregationResult.selectsSingleValue(path) ? getMetric(type) : super.getOrderValue(path);
         }
 
         @Override

@@ -13,7 +13,7 @@ import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitOrder;
-import io.seqstore.search.query.sort.SortColumn;
+import io.seqstore.search.query.sort.SortValueFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -38,16 +38,18 @@ public final class HitRenderer {
     private final FetchOptions options;
     private final QueryContext context;
     private final HitFields hitFields;
-    private final List<SortColumn> sortColumns;
+    private final List<SortValueFormat> sortFormats;
     private final Map<String, HighlightedField> highlightedFields = new LinkedHashMap<>();
 
     public HitRenderer(FetchOptions options, QueryDefinition query, HitOrder order, QueryContext context) {
         this.options = options;
         this.context = context;
         this.hitFields = new HitFields(options, context);
-        this.sortColumns = order.isByRelevance()
+        this.sortFormats = order.isByRelevance()
                 ? List.of()
-                : order.keys().stream().map(key -> new SortColumn(key, context)).toList();
+                : order.keys().stream()
+                        .map(key -> new SortValueFormat(key, context))
+                        .toList();
         if (!options.highlights().isEmpty()) {
             HighlightTerms terms = HighlightTerms.ofQuery(query.toQuery(context));
             options.highlights().forEach(highlight -> addHighlighters(highlight, terms));
@@ -138,10 +140,10 @@ public final class HitRenderer {
                 .forEach(fragment -> highlights.withArrayProperty(name).add(fragment)));
         writeUnlessEmpty("highlight", highlights, generator);
         context.getTask().releaseBytes(treeBytes);
-        if (!sortColumns.isEmpty()) {
+        if (!sortFormats.isEmpty()) {
             generator.writeArrayFieldStart("sort");
-            for (int index = 0; index < sortColumns.size(); index++) {
-                sortColumns.get(index).writeSortValue(hit.sortValues()[index], generator);
+            for (int index = 0; index < sortFormats.size(); index++) {
+                sortFormats.get(index).writeValue(hit.sortValues()[index], generator);
             }
             generator.writeEndArray();
         }

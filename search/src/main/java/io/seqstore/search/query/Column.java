@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesSkipper;
@@ -64,7 +65,7 @@ public final class Column {
 
     /** Returns the value ranges of the open segment and of its blocks, if they are known. */
     public @Nullable DocValuesSkipper getSkipper() throws IOException {
-        return numbers.length == 1 && reader != null && !needsWidening(0)
+        return numbers.length == 1 && reader != null && !needsConversion(0)
                 ? source.variants.getFirst().getSkipper(reader)
                 : null;
     }
@@ -129,11 +130,11 @@ public final class Column {
         int index = start;
         for (int variant = 0; variant < numbers.length; variant++) {
             int end = numbers[variant].advanceExact(document) ? index + numbers[variant].docValueCount() : index;
-            boolean needsWidening = needsWidening(variant);
+            boolean needsConversion = needsConversion(variant);
             ensureCapacity(end);
             while (index < end) {
                 long value = numbers[variant].nextValue();
-                values[index++] = needsWidening ? NumericUtils.doubleToSortableLong((double) value) : value;
+                values[index++] = needsConversion ? convertValue(value) : value;
             }
         }
         if (numbers.length > 1) {
@@ -142,9 +143,16 @@ public final class Column {
         return index;
     }
 
-    private boolean needsWidening(int variant) {
-        return source.getType() == ValueType.DOUBLE
-                && source.variants.get(variant).getKind() == FieldKind.LONG;
+    private boolean needsConversion(int variant) {
+        FieldKind kind = source.variants.get(variant).getKind();
+        return (source.getType() == ValueType.DOUBLE && kind == FieldKind.LONG)
+                || (source.getType() == ValueType.DATE && kind == FieldKind.DATE_NANOS);
+    }
+
+    private long convertValue(long value) {
+        return source.getType() == ValueType.DATE
+                ? TimeUnit.NANOSECONDS.toMillis(value)
+                : NumericUtils.doubleToSortableLong((double) value);
     }
 
     private void ensureCapacity(int valueCount) {

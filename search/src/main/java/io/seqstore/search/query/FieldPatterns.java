@@ -12,14 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** The fields of a multi-field query: names or patterns, each with an optional boost as in {@code title^2}. */
 record FieldPatterns(List<String> patterns) {
     /** Queries on all fields are lenient by default. */
-    boolean selectsAllFields() {
-        return patterns.isEmpty() || patterns.contains("*");
+    boolean selectsAllFields(QueryContext context) {
+        return resolvePatterns(context).contains("*");
     }
 
-    /** Returns the boost of each field. Without patterns, {@code index.query.default_field} applies. */
-    Map<String, Float> resolveBoosts(QueryContext context) {
+    private Map<String, Float> resolveBoosts(QueryContext context) {
         Map<String, Float> boosts = new LinkedHashMap<>();
-        for (String pattern : patterns.isEmpty() ? getDefaultPatterns(context) : patterns) {
+        for (String pattern : resolvePatterns(context)) {
             String[] parts = pattern.split("\\^", 2);
             float boost = parts.length == 1 ? 1 : Float.parseFloat(parts[1]);
             for (String name : context.expandFieldPattern(parts[0])) {
@@ -34,12 +33,15 @@ record FieldPatterns(List<String> patterns) {
         return boosts;
     }
 
-    private static List<String> getDefaultPatterns(QueryContext context) {
-        return List.of(context.getIndex()
-                .settings()
-                .getValues()
-                .getOrDefault("index.query.default_field", "*")
-                .split(","));
+    /** Without patterns, {@code index.query.default_field} applies. */
+    List<String> resolvePatterns(QueryContext context) {
+        return !patterns.isEmpty()
+                ? patterns
+                : List.of(context.getIndex()
+                        .settings()
+                        .getValues()
+                        .getOrDefault("index.query.default_field", "*")
+                        .split(","));
     }
 
     /** Returns null if {@code factory} does for every field, which means that the text has no terms. */

@@ -32,14 +32,20 @@ public final class FieldQueries {
     private FieldQueries() {}
 
     /**
+     * @param operand tells this query from others on the field, alike on every shard
      * @param lenient whether a value that does not fit the field matches nothing instead of being an error
      * @param factory throws status 400 if the value does not fit, and returns null if it has no terms
      */
     static @Nullable Query combineVariants(
-            QueryContext context, String name, boolean lenient, Function<SearchField, @Nullable Query> factory) {
+            QueryContext context,
+            String name,
+            String operand,
+            boolean lenient,
+            Function<SearchField, @Nullable Query> factory) {
         context.countClauses(1);
         List<SearchField> variants = context.getView().getFieldVariants(name);
         rejectUnindexedMetadata(context, name);
+        String use = "query " + operand.hashCode() + " on " + name;
         List<Query> queries = new ArrayList<>();
         for (SearchField field : variants) {
             try {
@@ -47,15 +53,15 @@ public final class FieldQueries {
                 if (query != null) {
                     queries.add(query);
                 }
-                if (isString(field)) {
-                    context.getFieldErrors().recordValidUse(name);
+                if (!lenient) {
+                    context.getFieldErrors().recordValidUse(use);
                 }
             } catch (StoreException error) {
                 if (error.getStatus() != 400) {
                     throw error;
                 }
                 if (!lenient) {
-                    context.reportTypeError(field, name, error);
+                    context.reportTypeError(field, use, error);
                 }
                 queries.add(Queries.NONE);
             }
@@ -70,8 +76,8 @@ public final class FieldQueries {
     }
 
     private static Query createQuery(
-            QueryContext context, String name, Function<SearchField, @Nullable Query> factory) {
-        return requireNonNull(combineVariants(context, name, false, factory));
+            QueryContext context, String name, String operand, Function<SearchField, @Nullable Query> factory) {
+        return requireNonNull(combineVariants(context, name, operand, false, factory));
     }
 
     static boolean isString(SearchField field) {
@@ -102,7 +108,8 @@ public final class FieldQueries {
     static Query createTermQuery(QueryContext context, String name, JsonNode value) {
         return isVirtualField(name)
                 ? createTermsQuery(context, name, List.of(value))
-                : createQuery(context, name, field -> matchValue(context, field, value, ZoneOffset.UTC));
+                : createQuery(
+                        context, name, value.asText(), field -> matchValue(context, field, value, ZoneOffset.UTC));
     }
 
     static Query createTermsQuery(QueryContext context, String name, List<JsonNode> values) {
@@ -114,6 +121,7 @@ public final class FieldQueries {
                 createQuery(
                         context,
                         name,
+                        texts.toString(),
                         field -> isString(field)
                                 ? matchStrings(context, field, texts)
                                 : matchValues(context, field, values));
@@ -186,7 +194,7 @@ public final class FieldQueries {
     static Query createRangeQuery(QueryContext context, String name, RangeBounds bounds) {
         return bounds.lower() == null && bounds.upper() == null
                 ? createExistsQuery(context, name)
-                : createQuery(context, name, field -> matchRange(context, field, bounds));
+                : createQuery(context, name, bounds.toString(), field -> matchRange(context, field, bounds));
     }
 
     static Query matchRange(QueryContext context, SearchField field, RangeBounds bounds) {
@@ -225,6 +233,7 @@ public final class FieldQueries {
         return createQuery(
                 context,
                 name,
+                queryType + pattern,
                 field -> matchPattern(
                         context,
                         field,

@@ -3,6 +3,7 @@ package io.seqstore.search.query;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.lucene.search.BooleanClause;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,9 @@ record MatchOptions(
         BooleanClause.Occur operator,
         @Nullable String minimumShouldMatch,
         Fuzziness fuzziness,
-        boolean lenient,
+        Predicate<QueryContext> leniency,
         ZoneId zone) {
-    static MatchOptions parse(JsonFields fields, boolean isPhrase, boolean defaultLenient) {
+    static MatchOptions parse(JsonFields fields, boolean isPhrase, Predicate<QueryContext> defaultLeniency) {
         fields.ignoreKeys("auto_generate_synonyms_phrase_query", "max_expansions");
         if (isPhrase) {
             fields.rejectKeys(List.of("fuzziness"));
@@ -26,8 +27,14 @@ record MatchOptions(
                 parseOperator(fields, "operator"),
                 fields.getString("minimum_should_match"),
                 Fuzziness.parse(fields, "0", "prefix_length", "fuzzy_transpositions"),
-                fields.getBoolean("lenient", defaultLenient),
+                parseLeniency(fields, defaultLeniency),
                 ZoneOffset.UTC);
+    }
+
+    /** The default can depend on the settings of the index. */
+    static Predicate<QueryContext> parseLeniency(JsonFields fields, Predicate<QueryContext> defaultLeniency) {
+        boolean lenient = fields.getBoolean("lenient", false);
+        return fields.getNode("lenient") == null ? defaultLeniency : _ -> lenient;
     }
 
     static BooleanClause.Occur parseOperator(JsonFields fields, String key) {

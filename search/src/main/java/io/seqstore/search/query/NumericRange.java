@@ -45,8 +45,8 @@ record NumericRange(long lower, long upper) {
             case LONG -> format.parseDecimal(text);
             case DATE, DATE_NANOS -> BigDecimal.valueOf(format.parseDate(text, nowMillis, roundUp));
             case DOUBLE, FLOAT ->
-                BigDecimal.valueOf(NumericUtils.doubleToSortableLong(
-                        field.getMapping().roundValue(format.parseDecimal(text).doubleValue())));
+                BigDecimal.valueOf(
+                        NumericUtils.doubleToSortableLong(field.getMapping().roundValue(format.parseDouble(text))));
             default -> BigDecimal.valueOf(format.parseValue(bound, nowMillis).number());
         };
     }

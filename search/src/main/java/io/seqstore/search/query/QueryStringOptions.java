@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.Automaton;
@@ -18,7 +19,7 @@ record QueryStringOptions(
         String text,
         FieldPatterns defaultFields,
         BooleanClause.Occur operator,
-        boolean lenient,
+        Predicate<QueryContext> leniency,
         boolean analyzeWildcard,
         @Nullable String minimumShouldMatch,
         Fuzziness fuzziness,
@@ -41,7 +42,7 @@ record QueryStringOptions(
                 text,
                 defaultFields,
                 MatchOptions.parseOperator(fields, "default_operator"),
-                fields.getBoolean("lenient", defaultFields.selectsAllFields()),
+                MatchOptions.parseLeniency(fields, defaultFields::selectsAllFields),
                 fields.getBoolean("analyze_wildcard", false),
                 fields.getString("minimum_should_match"),
                 Fuzziness.parse(fields, "AUTO", "fuzzy_prefix_length", "fuzzy_transpositions"),
@@ -58,15 +59,21 @@ record QueryStringOptions(
     }
 
     @Nullable
-    Query combineFields(QueryContext context, FieldPatterns fields, Function<SearchField, @Nullable Query> factory) {
+    Query combineFields(
+            QueryContext context,
+            FieldPatterns fields,
+            String operand,
+            Function<SearchField, @Nullable Query> factory) {
         return fields.combineFields(
-                context, tieBreaker, name -> FieldQueries.combineVariants(context, name, lenient, factory));
+                context,
+                tieBreaker,
+                name -> FieldQueries.combineVariants(context, name, operand, leniency.test(context), factory));
     }
 
     @Nullable
     Query createTextQuery(QueryContext context, FieldPatterns fields, String terms, boolean isPhrase, int slop) {
         MatchOptions options =
-                new MatchOptions(isPhrase, slop, operator, null, fuzziness.withEditCount(0), lenient, zone);
+                new MatchOptions(isPhrase, slop, operator, null, fuzziness.withEditCount(0), leniency, zone);
         return fields.combineFields(
                 context, tieBreaker, name -> TextQueries.createMatchQuery(context, name, terms, options));
     }
@@ -90,7 +97,8 @@ record QueryStringOptions(
                         : FieldQueries.combineVariants(
                                 context,
                                 name,
-                                lenient,
+                                type + pattern,
+                                leniency.test(context),
                                 field -> FieldQueries.matchPattern(
                                         context, field, type, automata.apply(normalizeText(field, pattern)))));
     }
@@ -101,7 +109,7 @@ record QueryStringOptions(
             return createPatternQuery(
                     context, fields, "prefix", prefix, term -> TermPatterns.compilePrefix(term, false));
         }
-        return combineFields(context, fields, field -> {
+        return combineFields(context, fields, "prefix" + prefix, field -> {
             List<Token> tokens = TextQueries.analyzeQueryText(context, field, prefix);
             if (tokens.isEmpty()) {
                 return null;

@@ -79,7 +79,7 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             return FieldQueries.createExistsQuery(context, text);
         }
         Matcher comparison = COMPARISON.matcher(text);
-        if (!selectFields(name).selectsAllFields() && !quoted && comparison.matches()) {
+        if (!selectFields(name).selectsAllFields(context) && !quoted && comparison.matches()) {
             boolean inclusive = !comparison.group(2).isEmpty();
             return comparison.group(1).equals(">")
                     ? getRangeQuery(name, comparison.group(3), null, inclusive, true)
@@ -105,6 +105,7 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
         return options.combineFields(
                 context,
                 selectFields(name),
+                lower + " TO " + upper,
                 target -> FieldQueries.matchRange(
                         context,
                         target,
@@ -125,10 +126,10 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
     protected @Nullable Query getWildcardQuery(@Nullable String name, String pattern) throws ParseException {
         FieldPatterns fields = selectFields(name);
         if (pattern.equals("*")) {
-            return fields.selectsAllFields()
+            return fields.selectsAllFields(context)
                     ? Queries.ALL
                     : new ConstantScoreQuery(Queries.combineClauses(
-                            fields.patterns().stream()
+                            fields.resolvePatterns(context).stream()
                                     .map(target -> FieldQueries.createExistsQuery(context, target.split("\\^", 2)[0]))
                                     .toList(),
                             BooleanClause.Occur.SHOULD));

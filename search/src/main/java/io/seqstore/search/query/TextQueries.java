@@ -17,7 +17,7 @@ final class TextQueries {
 
     static QueryDefinition parseMatch(String type, String name, JsonFields fields) {
         String text = fields.requireString("query");
-        MatchOptions options = MatchOptions.parse(fields, type.equals("match_phrase"), false);
+        MatchOptions options = MatchOptions.parse(fields, type.equals("match_phrase"), _ -> false);
         fields.rejectKeys(options.isPhrase() ? List.of("operator", "minimum_should_match") : List.of("slop"));
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(createMatchQuery(context, name, text, options), zeroTermsQuery);
@@ -27,7 +27,7 @@ final class TextQueries {
         String text = fields.requireString("query");
         String type = fields.getChoice("type", "best_fields", "most_fields", "phrase");
         FieldPatterns patterns = new FieldPatterns(fields.getStrings("fields"));
-        MatchOptions options = MatchOptions.parse(fields, type.equals("phrase"), patterns.selectsAllFields());
+        MatchOptions options = MatchOptions.parse(fields, type.equals("phrase"), patterns::selectsAllFields);
         float tieBreaker = (float) fields.getDouble("tie_breaker", type.equals("most_fields") ? 1 : 0);
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(
@@ -47,7 +47,8 @@ final class TextQueries {
         return FieldQueries.combineVariants(
                 context,
                 name,
-                options.lenient(),
+                options.fuzziness().isExact() ? text : "fuzzy" + text,
+                options.leniency().test(context),
                 field -> FieldQueries.isString(field) || !options.fuzziness().isExact()
                         ? matchText(context, field, text, options)
                         : FieldQueries.matchValue(context, field, TextNode.valueOf(text), options.zone()));

@@ -102,11 +102,10 @@ public final class ValueFormat {
         };
     }
 
-    /** Writes booleans as 0 or 1 and dates as milliseconds. */
+    /** Writes booleans as 0 or 1 and dates as their column values. */
     public static void writeRawValue(TypedValue value, JsonGenerator generator) throws IOException {
         switch (value.type()) {
-            case LONG, DATE, BOOLEAN -> generator.writeNumber(value.number());
-            case DATE_NANOS -> generator.writeNumber((long) value.toDouble());
+            case LONG, DATE, DATE_NANOS, BOOLEAN -> generator.writeNumber(value.number());
             case DOUBLE, FLOAT -> generator.writeNumber(value.toDouble());
             case STRING, IP -> generator.writeString(RAW.formatValue(value));
         }
@@ -117,8 +116,8 @@ public final class ValueFormat {
         String text = value.asText();
         return switch (type) {
             case LONG -> TypedValue.ofNumber(type, clampToLong(parseDecimal(text)));
-            case DOUBLE -> TypedValue.ofDouble(type, parseDecimal(text).doubleValue());
-            case FLOAT -> TypedValue.ofDouble(type, parseDecimal(text).floatValue());
+            case DOUBLE -> TypedValue.ofDouble(type, parseDouble(text));
+            case FLOAT -> TypedValue.ofDouble(type, (float) parseDouble(text));
             case DATE, DATE_NANOS -> TypedValue.ofNumber(type, parseDate(text, nowMillis, false));
             case BOOLEAN ->
                 switch (text) {
@@ -136,9 +135,7 @@ public final class ValueFormat {
         if (bound == null || bound.isNumber()) {
             return bound == null ? defaultValue : bound.asDouble();
         }
-        return type.isDate()
-                ? parseValue(bound, nowMillis).toDouble()
-                : parseDecimal(bound.asText()).doubleValue();
+        return type.isDate() ? parseValue(bound, nowMillis).toDouble() : parseDouble(bound.asText());
     }
 
     /** Returns whether the type is a date whose format accepts {@code text}. */
@@ -163,13 +160,22 @@ public final class ValueFormat {
     }
 
     BigDecimal parseDecimal(String text) {
+        return new BigDecimal(requireDecimal(text));
+    }
+
+    /** Keeps the sign of -0.0, which sorts before 0.0. */
+    double parseDouble(String text) {
+        return Double.parseDouble(requireDecimal(text));
+    }
+
+    private String requireDecimal(String text) {
         if (!DECIMAL.matcher(text).matches()) {
             throw createParseError(text, null);
         }
-        return new BigDecimal(text);
+        return text;
     }
 
-    static long clampToLong(BigDecimal value) {
+    private static long clampToLong(BigDecimal value) {
         return value.max(MIN_LONG).min(MAX_LONG).longValue();
     }
 

@@ -96,6 +96,27 @@ public final class ValueSource {
                 : this;
     }
 
+    /** Returns a source that reads nanoseconds as milliseconds, the precision of bucket keys. Other types are unchanged. */
+    public ValueSource truncateNanoseconds() {
+        return getType() == ValueType.DATE_NANOS
+                ? new ValueSource(context, variants, new FieldFormat(ValueType.DATE, format.datePattern()), null)
+                : this;
+    }
+
+    /** Returns whether the values that have a fraction are floats. */
+    public boolean hasFloatFractions() {
+        return variants.stream()
+                .map(SearchField::getKind)
+                .filter(FieldKind::isFloatingPoint)
+                .toList()
+                .equals(List.of(FieldKind.FLOAT));
+    }
+
+    /** Returns whether this shard can contribute a value. */
+    public boolean isMapped() {
+        return !variants.isEmpty() || missingValue != null;
+    }
+
     public ValueType getType() {
         return format.type();
     }
@@ -104,9 +125,8 @@ public final class ValueSource {
         return format;
     }
 
-    /** Returns null if this shard can contribute no value. */
     public @Nullable FieldFormat getResultFormat() {
-        return variants.isEmpty() && missingValue == null ? null : format;
+        return isMapped() ? format : null;
     }
 
     public long getNowMillis() {

@@ -33,14 +33,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryPhaseTest {
     private static final long BUDGET_BYTES = 10 << 20;
-    private static final IndexMetadata INDEX =
-            new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of(new MappingVersion("{}", 1000)));
 
     @TempDir
     Path directory;
 
     private final List<TestIndex> shards = new ArrayList<>();
     private final SearchTask.Budget budget = new SearchTask.Budget(BUDGET_BYTES);
+
+    private IndexMetadata indexMetadata = createIndexMetadata(Map.of());
+
+    private static IndexMetadata createIndexMetadata(Map<String, String> settings) {
+        return new IndexMetadata(1, "logs", 0, IndexSettings.parse(settings), List.of(new MappingVersion("{}", 1000)));
+    }
 
     @AfterEach
     void closeShards() throws IOException {
@@ -69,7 +73,7 @@ class QueryPhaseTest {
                     new QueryPhase(SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0), null, task);
             for (int index = 0; index < shards.size(); index++) {
                 try (SearchView view = shards.get(index).acquireView()) {
-                    phase.searchShard(index, view, INDEX, () -> List.of(INDEX.name()), _ -> {
+                    phase.searchShard(index, view, indexMetadata, () -> List.of(indexMetadata.name()), _ -> {
                         throw new AssertionError("no request of this test renders hits");
                     });
                 }
@@ -121,6 +125,42 @@ class QueryPhaseTest {
         assertThat(runSearch("{'sort':{'value':'desc'},'size':3}").getHits())
                 .extracting(hit -> hit.sortValues()[0].toDouble())
                 .containsExactly(4.0, 2.5, 1.0);
+    }
+
+    @Test
+    void refusesOnlyAValueThatFitsNoDynamicType() throws IOException {
+        addShard("{'value':1}", "{'value':true}");
+        addShard("{'value':true}");
+        assertThat(runSearch("{'query':{'term':{'value':1}}}").getTotalHits()).isEqualTo(1);
+        assertThat(runSearch("{'query':{'term':{'value':true}}}").getTotalHits())
+                .isEqualTo(2);
+        assertThatThrownBy(
+                        () -> runSearch("{'query':{'bool':{'should':[{'term':{'value':1}},{'term':{'value':'x'}}]}}}"))
+                .hasMessageContaining("cannot parse [x]");
+    }
+
+    @Test
+    void isLenientOnlyIfTheDefaultFieldsAreAllFields() throws IOException {
+        addShard("{'status':500,'message':'failed'}", "{'status':502}");
+        String body = "{'query':{'query_string':{'query':'%s'}}}";
+        assertThat(runSearch(body.replace("%s", "status:(500 502)")).getTotalHits())
+                .isZero();
+
+        indexMetadata = createIndexMetadata(Map.of("index.query.default_field", "message"));
+        assertThatThrownBy(() -> runSearch(body.replace("%s", "status:(500 502)")))
+                .hasMessageContaining("cannot parse [500 502]");
+        assertThat(runSearch(body.replace("%s", "*")).getTotalHits()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAnOrderByAnUnknownValueOfAMetric() {
+        for (String type : List.of("min", "stats", "cardinality")) {
+            assertThatThrownBy(() -> runAggregation(
+                            "null",
+                            "{'terms':{'field':'a','order':{'m.unknown':'asc'}},'aggs':{'m':{'" + type
+                                    + "':{'field':'b'}}}}"))
+                    .hasMessageContaining("unknown");
+        }
     }
 
     @Test

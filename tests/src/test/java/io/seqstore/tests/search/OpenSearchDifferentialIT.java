@@ -159,6 +159,18 @@ class OpenSearchDifferentialIT {
     }
 
     @Test
+    void answersEdgeCasesAlike() {
+        assertNoDifferences(Stream.of(
+                        "{'size':0,'aggs':{'a':{'terms':{'field':'precise','format':'date_time','shard_size':5000}}}}",
+                        "{'size':0,'query':{'range':{'uid':{'lt':300}}},'aggs':{'a':{'cardinality':{'field':'precise'}}}}",
+                        "{'sort':[{'time':{'missing':2000}},'uid']}",
+                        "{'sort':[{'precise':{'missing':5}},'uid']}",
+                        "{'sort':[{'ok':{'missing':0}},'uid']}",
+                        "{'sort':'uid','query':{'range':{'ratio':{'gt':-0.0}}}}")
+                .map(body -> compareResponses("explicit", body.replace('\'', '"'))));
+    }
+
+    @Test
     void highlightsSameTerms() {
         compareRandomRequests(queries ->
                 "{\"sort\":\"uid\",\"query\":" + queries.createTextQuery().replaceAll(SLOP_OPTION, "")

@@ -55,7 +55,11 @@ class SearchMemoryIT {
     }
 
     static double readReservedBytes(JsonClient client) {
-        String prefix = "seqstore_search_memory_bytes ";
+        return readMetric(client, "seqstore_search_memory_bytes");
+    }
+
+    static double readMetric(JsonClient client, String name) {
+        String prefix = name + " ";
         return client.get("/metrics")
                 .text()
                 .lines()

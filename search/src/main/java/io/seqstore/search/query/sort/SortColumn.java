@@ -1,18 +1,12 @@
 package io.seqstore.search.query.sort;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueFormat;
-import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Objects;
 import org.apache.lucene.index.DocValuesSkipper;
@@ -25,15 +19,14 @@ import org.jspecify.annotations.Nullable;
  * One sort key on one shard. Within a segment, each document has a <em>rank</em>: a long that never decreases as its sort
  * value increases, so most documents are rejected without creating an object. Not thread-safe.
  */
-public final class SortColumn {
+final class SortColumn {
     final SortKey key;
     final long[] ranks = new long[DocumentBatch.CAPACITY];
     private final boolean[] hasValue = new boolean[DocumentBatch.CAPACITY];
     private final ValueType type;
-    private final ValueFormat format;
+
     private final Column column;
-    private final long nowMillis;
-    private final boolean isMapped;
+
     private final @Nullable TypedValue missingValue;
     private long missingRank;
     private boolean hasSegmentValues;
@@ -43,27 +36,21 @@ public final class SortColumn {
     /** Whether {@link #bottomRank} belongs to no value of the open segment other than {@link #bottomValue}. */
     private boolean isBottomRankExact;
 
-    public SortColumn(SortKey key, QueryContext context) {
+    SortColumn(SortKey key, QueryContext context) {
         if (context.getView().getCatalog().getMapping().isHiddenByNesting(key.field())) {
             throw StoreException.ofIllegalArgument(
                     "sorting on [" + key.field() + "] requires the [nested] option, which is not supported");
         }
-        ValueSource source =
-                ValueSource.resolve(context, key.field(), key.isScore() ? ValueType.FLOAT : key.unmappedType());
+        SortValueFormat format = new SortValueFormat(key, context);
         this.key = key;
-        this.type = source.getType();
-        this.format = new ValueFormat(source.getFormat(), key.datePattern(), ZoneOffset.UTC);
-        this.column = new Column(source);
-        this.nowMillis = context.getNowMillis();
-        this.isMapped = source.getResultFormat() != null;
-        this.missingValue = key.missingValue() == null
-                ? null
-                : isMapped ? format.parseValue(key.missingValue(), nowMillis) : parseSortValue(key.missingValue());
-        if (type.isBinary() && !selectsExtreme()) {
+        this.type = format.source.getType();
+        this.column = new Column(format.source);
+        this.missingValue = format.parseMissingOption();
+        if (type.isBinary() && format.source.isMapped() && !selectsExtreme()) {
             throw StoreException.ofIllegalArgument("sort [mode] of [" + key.mode() + "] requires a numeric field, but ["
                     + key.field() + "] is not one");
         }
-        if (isMapped || key.allowsUnmapped()) {
+        if (format.source.isMapped() || key.allowsUnmapped()) {
             context.getFieldErrors().recordValidUse("sort by " + key.field());
         } else if (context.getView().getField(key.field()) == null) {
             context.getFieldErrors()
@@ -135,7 +122,7 @@ public final class SortColumn {
     /** Returns the rank that {@code value} would have in the open segment, or {@code unknownRank} if its type differs. */
     long getRank(@Nullable TypedValue value, long unknownRank) throws IOException {
         if (value == null) {
-            return key.missingFirst() == key.descending() ? Long.MAX_VALUE : Long.MIN_VALUE;
+            return key.isMissingHighest() ? Long.MAX_VALUE : Long.MIN_VALUE;
         }
         if (value.type() != type || (missingValue != null && missingValue.type() != type)) {
             return unknownRank;
@@ -188,53 +175,12 @@ public final class SortColumn {
         if (!hasValue[position]) {
             return missingValue;
         }
+        // In search_after, the 64-bit extreme cannot be told from an absent value, so the two must tie.
+        if (type == ValueType.LONG && ranks[position] == getRank(null, 0)) {
+            return null;
+        }
         return type.isBinary()
                 ? TypedValue.ofBytes(type, BytesRef.deepCopyOf(column.lookUpOrdinal(ranks[position])))
                 : TypedValue.ofNumber(type, ranks[position]);
-    }
-
-    /** Writes an element of a hit's {@code sort}. An absent number is shown as the extreme at which it sorts. */
-    public void writeSortValue(@Nullable TypedValue value, JsonGenerator generator) throws IOException {
-        if (value == null) {
-            boolean isHighest = key.missingFirst() == key.descending();
-            if (type.isBinary()) {
-                generator.writeNull();
-            } else if (type.isFloatingPoint()) {
-                generator.writeString(isHighest ? "Infinity" : "-Infinity");
-            } else {
-                generator.writeNumber(getMissingNumber());
-            }
-        } else if (value.type().isDate() && key.datePattern() != null) {
-            generator.writeString(format.formatValue(value));
-        } else if (value.type() == ValueType.DATE_NANOS) {
-            generator.writeNumber(value.number());
-        } else if (value.type() == ValueType.FLOAT) {
-            generator.writeNumber((float) value.toDouble());
-        } else {
-            ValueFormat.writeRawValue(value, generator);
-        }
-    }
-
-    /** Reverses {@link #writeSortValue}, also for a value from a shard in which the field has another type. */
-    @Nullable
-    TypedValue parseSortValue(JsonNode value) {
-        boolean isHighest = key.missingFirst() == key.descending();
-        String text = value.asText();
-        if (value.isNull()
-                || (value.isNumber() && value.asLong() == getMissingNumber())
-                || (!type.isBinary() && text.equals(isHighest ? "Infinity" : "-Infinity"))) {
-            return null;
-        }
-        if (value.isNumber() && !type.isFloatingPoint()) {
-            return value.isIntegralNumber()
-                    ? TypedValue.ofNumber(type.isBinary() || !isMapped ? ValueType.LONG : type, value.asLong())
-                    : TypedValue.ofDouble(ValueType.DOUBLE, value.asDouble());
-        }
-        return format.parseValue(JsonFields.requireScalar("search_after", value), nowMillis);
-    }
-
-    private long getMissingNumber() {
-        long highest = type == ValueType.BOOLEAN ? Integer.MAX_VALUE : Long.MAX_VALUE;
-        return key.missingFirst() == key.descending() ? highest : ~highest;
     }
 }

@@ -67,7 +67,21 @@ public record SortKey(
         return field.equals(SCORE);
     }
 
+    boolean isMissingHighest() {
+        return missingFirst == descending;
+    }
+
+    /**
+     * Without a format, milliseconds and nanoseconds are both plain numbers in {@code search_after}, so they are ordered as
+     * plain numbers, as in Elasticsearch.
+     */
+    private @Nullable TypedValue toComparedValue(@Nullable TypedValue value) {
+        return value != null && value.type() == ValueType.DATE_NANOS && datePattern == null
+                ? TypedValue.ofNumber(ValueType.DATE, value.number())
+                : value;
+    }
+
     int compareValues(@Nullable TypedValue left, @Nullable TypedValue right) {
-        return TypedValue.compareOptional(left, right, descending, missingFirst);
+        return TypedValue.compareOptional(toComparedValue(left), toComparedValue(right), descending, missingFirst);
     }
 }

@@ -54,7 +54,8 @@ public final class TopHits {
         if (!searchAfter.isEmpty()) {
             @Nullable TypedValue[] values = new TypedValue[columns.length];
             for (int index = 0; index < values.length; index++) {
-                values[index] = columns[index].parseSortValue(searchAfter.get(index));
+                values[index] =
+                        new SortValueFormat(columns[index].key, context).parseSearchAfter(searchAfter.get(index));
             }
             this.after = new Hit(Integer.MAX_VALUE, 0, Float.NaN, values);
         }

@@ -1,0 +1,81 @@
+package io.seqstore.tests.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Other requests while searches occupy all search threads of a node. */
+class ExpensiveSearchIT {
+    /** Compares each document with 20,000 ranges. */
+    private static final String EXPENSIVE_BODY = IntStream.range(0, 20_000)
+            .mapToObj(index -> "{\"from\":" + index + "}")
+            .collect(Collectors.joining(
+                    ",", "{\"size\":0,\"aggs\":{\"a\":{\"range\":{\"field\":\"number\",\"ranges\":[", "]}}}}"));
+
+    private static TestCluster cluster;
+    private static JsonClient client;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.builder(1).withSetting("node.processors", "2").start();
+        client = cluster.getClient();
+        SampleLogs.createIndex(cluster, "logs", "{\"number_of_shards\":2,\"number_of_replicas\":0}", 0, 60_000);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    private static List<CompletableFuture<JsonResponse>> startSearches(int searchCount, String timeout) {
+        return Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> client.post("/logs/_search?timeout=" + timeout, EXPENSIVE_BODY),
+                        Thread::startVirtualThread))
+                .limit(searchCount)
+                .toList();
+    }
+
+    @Test
+    void repeatsAScrollPageThatTimedOutOnAllItsShards() {
+        AtomicReference<String> pagePath = new AtomicReference<>();
+        Polling.waitUntil("a scroll page times out", () -> {
+            JsonResponse firstPage = client.post("/logs/_search?scroll=5m&sort=number&size=10&timeout=1s");
+            if (!firstPage.isSuccessful()) {
+                return false;
+            }
+            pagePath.set(
+                    "/_search/scroll/" + firstPage.getJson().path("_scroll_id").asText());
+            List<CompletableFuture<JsonResponse>> searches = startSearches(2, "1800ms");
+            Polling.waitUntil(
+                    "the searches run",
+                    () -> searches.getFirst().isDone()
+                            || SearchMemoryIT.readReservedBytes(client) > 16.0 * EXPENSIVE_BODY.length() + 100_000);
+            int status = client.get(pagePath.get()).status();
+            searches.forEach(CompletableFuture::join);
+            return status == 504;
+        });
+
+        Polling.waitUntil("the page is repeated", () -> {
+            JsonResponse page = client.get(pagePath.get());
+            if (page.status() != 504) {
+                assertThat(page.requireSuccess().findValues("number"))
+                        .map(JsonNode::asInt)
+                        .isEqualTo(IntStream.range(10, 20).boxed().toList());
+            }
+            return page.isSuccessful();
+        });
+    }
+}

@@ -1,0 +1,134 @@
+package io.seqstore.tests.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The {@code sort} of every hit continues the search at the next hit, also if shards disagree on the type of the field. */
+class SearchAfterIT {
+    private static TestCluster cluster;
+    private static JsonClient client;
+    private static int indexCount;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.start(1);
+        client = cluster.getClient();
+        createIndex("absent", null, "null");
+        createIndex("floats", null, "0.1", "0.7", "1.0");
+        createIndex("mixed", null, "1", "0.1", "0.7");
+        createIndex("booleans", null, "true", "false");
+        createIndex("longs", "long", "1", "9223372036854775807", "-9223372036854775808");
+        createIndex("doubles", "double", "1e300", "2e300", "-1e300", "0.0", "-0.0", "9223372036854775807");
+        createIndex("keywords", "keyword", "'1'", "'Infinity'");
+        createIndex("millis", "date", "'2024-01-01'", "'2024-01-03'");
+        createIndex("nanos", "date_nanos", "'2024-01-02'", "'2024-01-03T00:00:00.000000001Z'");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    /** Indexes each value and a null twice, on one of two shards. The {@code rank} values of all indices interleave. */
+    private static void createIndex(String name, String type, String... values) {
+        String properties = type == null ? "{}" : "{'value':{'type':'" + type + "'}}";
+        client.put(
+                        "/" + name,
+                        ("{'settings':{'number_of_shards':2,'number_of_replicas':0},'mappings':{'properties':"
+                                        + properties + "}}")
+                                .replace('\'', '"'))
+                .requireSuccess();
+        StringBuilder bulk = new StringBuilder();
+        for (int index = 0; index < 2 * (values.length + 1); index++) {
+            bulk.append("{'index':{'_id':'%d','routing':'a'}}\n{'value':%s,'rank':%d}\n"
+                    .formatted(
+                            index,
+                            index / 2 < values.length ? values[index / 2] : "null",
+                            index % 2 * 10_000 + indexCount * 100 + index));
+        }
+        indexCount++;
+        assertThat(sendRequest("/" + name + "/_bulk?refresh=true", bulk.toString())
+                        .requireSuccess()
+                        .path("errors")
+                        .asBoolean(true))
+                .isFalse();
+    }
+
+    private static JsonResponse sendRequest(String path, String body) {
+        return client.post(path, body.replace('\'', '"'));
+    }
+
+    private static JsonResponse searchAfter(String indices, String sortOptions, String after) {
+        return sendRequest(
+                "/" + indices + "/_search",
+                "{'size':100,'sort':[{'value':{" + sortOptions + "}},'rank'],'search_after':" + after + "}");
+    }
+
+    private static List<String> getRanks(JsonResponse response) {
+        return response.requireSuccess().findValuesAsText("rank");
+    }
+
+    private static void assertEveryHitContinues(String indices, String sortOptions) {
+        JsonResponse all = searchAfter(indices, sortOptions, "null");
+        List<String> ranks = getRanks(all);
+        assertThat(ranks).hasSizeGreaterThan(5);
+        for (int index = 0; index < ranks.size(); index++) {
+            JsonNode after = all.getJson().at("/hits/hits/" + index + "/sort");
+            assertThat(getRanks(searchAfter(indices, sortOptions, after.toString())))
+                    .as("%s after %s", sortOptions, after)
+                    .isEqualTo(ranks.subList(index + 1, ranks.size()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"floats,absent", "booleans,absent", "floats,mixed", "longs,absent", "doubles", "millis,nanos"})
+    void continuesAfterEveryHit(String indices) {
+        for (String options :
+                List.of("", "'order':'desc'", "'missing':'_first'", "'order':'desc','missing':'_first'")) {
+            assertEveryHitContinues(indices, options);
+        }
+    }
+
+    @Test
+    void ordersFormattedDatesOfBothPrecisionsByTime() {
+        String options = "'format':'strict_date_optional_time_nanos'";
+        assertEveryHitContinues("millis,nanos", options);
+        assertThat(searchAfter("millis,nanos", options, "null")
+                        .getJson()
+                        .at("/hits/hits")
+                        .findValuesAsText("value"))
+                .isSorted();
+    }
+
+    @Test
+    void acceptsAnExtremeThatTheClientRoundedToADouble() {
+        assertThat(getRanks(searchAfter("millis", "", "[9223372036854776000,5000]")))
+                .hasSize(1);
+        assertThat(getRanks(searchAfter("millis", "'order':'desc'", "[-9223372036854776000,5000]")))
+                .hasSize(1);
+    }
+
+    @Test
+    void refusesValuesWhosePositionIsUnknown() {
+        assertThat(searchAfter("keywords", "", "[1,0]").text()).contains("must be a string");
+        assertThat(searchAfter("nanos", "", "['1704153600000000000',0]").text()).contains("must be a JSON number");
+        assertThat(searchAfter("keywords,absent", "", "['Infinity',0]").text()).contains("set [unmapped_type]");
+        assertEveryHitContinues("keywords,absent", "'unmapped_type':'keyword'");
+    }
+
+    @Test
+    void sumsValuesAlthoughAShardLacksTheField() {
+        assertEveryHitContinues("floats,absent", "'mode':'sum'");
+    }
+}

@@ -4,6 +4,7 @@ import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,14 +88,22 @@ public final class Catalog {
 
     /** Commits what {@code plan} adds to a planner. It runs again after a conflict. Blocks. */
     public ClusterMetadata commitPlan(Consumer<IndexPlanner> plan) {
-        return metadataAccess.commitChanges(metadata -> {
+        return commitPlan(plan, /* acceptsDataLoss= */ false);
+    }
+
+    /** With {@code acceptsDataLoss}, deletes an index even if copies that do not answer may still accept writes */
+    public ClusterMetadata commitPlan(Consumer<IndexPlanner> plan, boolean acceptsDataLoss) {
+        Function<ClusterMetadata, List<MetadataChange>> transaction = metadata -> {
             IndexPlanner planner = new IndexPlanner(
                     metadata,
                     defaults,
                     () -> metadataAccess.sampleClocksMillis().getMax());
             plan.accept(planner);
             return planner.buildTransaction();
-        });
+        };
+        return acceptsDataLoss
+                ? metadataAccess.commitChanges(transaction)
+                : new DeletionFence(metadataAccess).commitChanges(transaction);
     }
 
     /** Blocks until every shard of the index accepts writes and has {@code minimumCopies} started copies, or all of them. */

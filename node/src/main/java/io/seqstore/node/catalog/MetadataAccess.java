@@ -1,6 +1,5 @@
 package io.seqstore.node.catalog;
 
-import io.seqstore.common.Endpoint;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -17,20 +16,22 @@ import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Reads current metadata and commits changes to it, so that a client sees its change through every node. */
 public final class MetadataAccess {
     private static final int WAIT_FOR_VERSION_MESSAGE = 120;
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration REQUIRED_NODE_TIMEOUT = Duration.ofSeconds(5);
     private static final long REPORT_FETCH_TIMEOUT_MILLIS = 500;
     private static final Duration CONFLICT_RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final int SAMPLED_PEER_COUNT = 8;
-
     private static final Duration ALIAS_CHECK_STEP_TIMEOUT = Duration.ofMillis(200);
 
     private final ControllerClient controller;
@@ -38,7 +39,7 @@ public final class MetadataAccess {
     /** A change waits {@link #PEER_TIMEOUT} for a silent node, so that node's last check has expired by then. */
     private final RecentCheck aliasCheck = new RecentCheck(this::checkForNewerMetadata, PEER_TIMEOUT, System::nanoTime);
 
-    private record PeerState(long metadataVersion, long wallClockMillis) {}
+    private record PeerState(String nodeName, long metadataVersion, long wallClockMillis) {}
 
     MetadataAccess(ControllerClient controller, Transport transport) {
         this.controller = controller;
@@ -77,7 +78,7 @@ public final class MetadataAccess {
 
     private CompletableFuture<ClusterMetadata> confirmMetadataWithDataNodes() {
         boolean isInitialized = getMetadata().getVersion() > 0;
-        List<Endpoint> dataNodes = listPeers(node -> node.descriptor().hasDataRole());
+        List<NodeMetadata> dataNodes = listPeers(node -> node.descriptor().hasDataRole());
         return queryPeers(dataNodes, 0, PEER_TIMEOUT).thenCompose(peers -> {
             boolean isCurrent = isInitialized && peers.size() == dataNodes.size() && !hasNewerVersion(peers);
             return isCurrent ? CompletableFuture.completedFuture(getMetadata()) : fetchConfirmedMetadata();
@@ -108,24 +109,34 @@ public final class MetadataAccess {
                 .anyMatch(peer -> peer.metadataVersion > getMetadata().getVersion());
     }
 
-    /** Commits the changes that {@code planner} derives from current metadata, planning again after a conflict. Blocks. */
+    /** As {@link #commitUnannouncedChanges}, and waits for the reachable nodes to have the changes. */
     public ClusterMetadata commitChanges(Function<ClusterMetadata, List<MetadataChange>> planner) {
+        List<MetadataChange> changes = new ArrayList<>();
+        ClusterMetadata committed = commitUnannouncedChanges(metadata -> {
+            changes.clear();
+            changes.addAll(planner.apply(metadata));
+            return changes;
+        });
+        // A peer that lacks a new index asks the controller, so only other changes need to reach it first.
+        if (!changes.stream()
+                .allMatch(change -> change instanceof MetadataChange.CreateIndex
+                        || change instanceof MetadataChange.RequireEntry)) {
+            queryPeers(listPeers(NodeMetadata::isReachable), committed.getVersion(), PEER_TIMEOUT)
+                    .join();
+        }
+        return committed;
+    }
+
+    /** Commits the changes that {@code planner} derives from current metadata, planning again after a conflict. Blocks. */
+    ClusterMetadata commitUnannouncedChanges(Function<ClusterMetadata, List<MetadataChange>> planner) {
         long deadlineNanos = System.nanoTime() + CONFLICT_RETRY_TIMEOUT.toNanos();
         while (true) {
             ClusterMetadata current = fetchConfirmedMetadata().join();
             List<MetadataChange> changes = planner.apply(current);
             try {
-                ClusterMetadata committed = changes.isEmpty()
+                return changes.isEmpty()
                         ? current
                         : controller.executeTransaction(changes).join();
-                // A peer that lacks a new index asks the controller, so only other changes need to reach it first.
-                if (!changes.stream()
-                        .allMatch(change -> change instanceof MetadataChange.CreateIndex
-                                || change instanceof MetadataChange.RequireEntry)) {
-                    queryPeers(listPeers(NodeMetadata::isReachable), committed.getVersion(), PEER_TIMEOUT)
-                            .join();
-                }
-                return committed;
             } catch (CompletionException failure) {
                 // The planner reports an existing index itself, unless that outcome is acceptable to it.
                 String type = StoreException.from(failure).getType();
@@ -158,31 +169,41 @@ public final class MetadataAccess {
         return clocks;
     }
 
-    private List<Endpoint> listPeers(Predicate<NodeMetadata> filter) {
+    /** Returns those of {@code nodeNames} that reach {@code minimumVersion} in time. Blocks. */
+    Set<String> findNodesWithVersion(Set<String> nodeNames, long minimumVersion) {
+        List<NodeMetadata> nodes = getMetadata().getNodes().stream()
+                .filter(node -> node.isReachable() && nodeNames.contains(node.name()))
+                .toList();
+        return queryPeers(nodes, minimumVersion, REQUIRED_NODE_TIMEOUT).join().stream()
+                .map(PeerState::nodeName)
+                .collect(Collectors.toSet());
+    }
+
+    private List<NodeMetadata> listPeers(Predicate<NodeMetadata> filter) {
         return getMetadata().getNodes().stream()
                 .filter(filter)
-                .map(NodeMetadata::transportEndpoint)
-                .filter(endpoint -> !endpoint.equals(transport.getLocalEndpoint()))
+                .filter(node -> !node.transportEndpoint().equals(transport.getLocalEndpoint()))
                 .toList();
     }
 
     private CompletableFuture<List<PeerState>> samplePeers(Duration timeout) {
-        List<Endpoint> peers = new ArrayList<>(listPeers(NodeMetadata::isReachable));
+        List<NodeMetadata> peers = new ArrayList<>(listPeers(NodeMetadata::isReachable));
         Collections.shuffle(peers);
         return queryPeers(peers.subList(0, Math.min(peers.size(), SAMPLED_PEER_COUNT)), 0, timeout);
     }
 
     /** Returns the states of the peers that reach {@code minimumVersion} in time. */
-    private CompletableFuture<List<PeerState>> queryPeers(List<Endpoint> peers, long minimumVersion, Duration timeout) {
+    private CompletableFuture<List<PeerState>> queryPeers(
+            List<NodeMetadata> peers, long minimumVersion, Duration timeout) {
         return Futures.collectSuccesses(
                 peers,
                 peer -> transport
                         .request(
-                                peer,
+                                peer.transportEndpoint(),
                                 Lane.SEARCH,
                                 WAIT_FOR_VERSION_MESSAGE,
                                 new WireWriter().writeVarLong(minimumVersion),
                                 timeout)
-                        .thenApply(reader -> new PeerState(reader.readVarLong(), reader.readLong())));
+                        .thenApply(reader -> new PeerState(peer.name(), reader.readVarLong(), reader.readLong())));
     }
 }

@@ -39,6 +39,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 .handleBlocking(this::createDataStream);
         router.addRoute(Privilege.ADMIN, "DELETE", "/_data_stream/{name}")
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::deleteDataStreams);
         router.addRoute(Privilege.ADMIN, "POST", "/{index}/_rollover", "/{index}/_rollover/{new_index}")
                 .acceptParameters("dry_run", "timeout", "master_timeout")
@@ -57,7 +58,8 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
 
     private RestResponse deleteDataStreams(RestRequest request) {
         catalog.commitPlan(
-                planner -> selectDataStreams(planner.getMetadata(), request).forEach(planner::deleteDataStream));
+                planner -> selectDataStreams(planner.getMetadata(), request).forEach(planner::deleteDataStream),
+                request.getBooleanParameter(IndexParameters.ACCEPT_DATA_LOSS, false));
         return RestResponse.ofAcknowledged();
     }
 

@@ -48,6 +48,7 @@ public final class IndexEndpoints {
                 .handleBlocking(this::createIndex);
         router.addRoute(Privilege.ADMIN, "DELETE", "/{index}")
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::deleteIndices);
         router.addRoute(Privilege.AUTHENTICATED, "HEAD", "/{index}")
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
@@ -106,9 +107,11 @@ public final class IndexEndpoints {
     }
 
     private RestResponse deleteIndices(RestRequest request) {
-        catalog.commitPlan(planner -> IndexParameters.resolveIndicesToDelete(
-                        planner.getMetadata(), request, request.getRequiredParameter("index"))
-                .forEach(planner::deleteIndex));
+        catalog.commitPlan(
+                planner -> IndexParameters.resolveIndicesToDelete(
+                                planner.getMetadata(), request, request.getRequiredParameter("index"))
+                        .forEach(planner::deleteIndex),
+                request.getBooleanParameter(IndexParameters.ACCEPT_DATA_LOSS, false));
         return RestResponse.ofAcknowledged();
     }
 

@@ -21,6 +21,7 @@ public final class IndexParameters {
     static final List<String> CHANGE_PARAMETERS = Stream.concat(
                     IndexOptions.PARAMETERS.stream(), Stream.of("timeout", "master_timeout"))
             .toList();
+    static final String ACCEPT_DATA_LOSS = "accept_data_loss";
 
     private IndexParameters() {}
 

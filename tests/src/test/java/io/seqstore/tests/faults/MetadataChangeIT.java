@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,37 @@ class MetadataChangeIT {
                             .path("_index")
                             .asText())
                     .isEqualTo("app-new");
+            scenario.checkPromises();
+        }
+    }
+
+    @Test
+    void deletesNoIndexThatCopiesWithoutAControllerStillServe() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            scenario.cluster
+                    .getClient()
+                    .put("/single", "{\"settings\": {\"number_of_replicas\": 0}}")
+                    .requireSuccess();
+            String holder = scenario.cluster.findPrimaryNode("single", 0);
+            JsonClient minority = scenario.cluster.getClient(holder);
+            JsonClient majority = scenario.cluster.getClient(scenario.getDataNodesExcept(holder)[0]);
+            minority.put("/single/_doc/before", "{}").requireSuccess();
+            scenario.isolateNode(holder);
+            scenario.waitForWrites();
+
+            JsonResponse refusal = majority.delete("/single");
+            assertThat(refusal.status()).isEqualTo(503);
+            assertThat(refusal.text()).contains(holder, "accept_data_loss");
+            minority.put("/single/_doc/after", "{}").requireSuccess();
+            scenario.recoverCluster();
+            majority.get("/single/_doc/after").requireSuccess();
+
+            scenario.killNodes(holder);
+            scenario.waitForWrites();
+            majority.delete("/single?accept_data_loss=true").requireSuccess();
+            majority.put("/single/_doc/new", "{}").requireSuccess();
+            scenario.recoverCluster();
+            assertThat(minority.get("/single/_doc/after").status()).isEqualTo(404);
             scenario.checkPromises();
         }
     }

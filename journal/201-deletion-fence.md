@@ -1,0 +1,22 @@
+# Deleting an index whose copies are cut off
+
+A deletion now needs one in-sync copy of each shard to confirm it, because copies that were cut off acknowledged writes to an index that had been deleted and created again.
+
+## Problem
+
+The independent promise check cut off the two nodes that held an index. The other side deleted the index and created it again,
+both with success. The two nodes then still returned the old document, and acknowledged a write that was gone after the
+partition healed. Two sentences of the design met here: shards keep serving without a quorum, and an index deleted during a
+node's absence stays deleted. Every earlier test had left a copy on the majority side.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Answer `acknowledged: false` | Rejected: the writes are still lost. |
+| Check only before the deletion | A partition between the check and the commit leaves the fault. |
+| A "deleting" state that copies, allocation and every request understand | Not built: the same guarantee, in many more places. |
+| Check first; commit the deletion with an entry that reserves the name; remove the entry once one copy of each shard has the new version | Chosen (`DeletionFence`). It costs a second Raft entry and two round trips to the copies. |
+
+The cost: a dead node cannot be told from one that is cut off, so deleting an index whose copies are all down needs
+`accept_data_loss=true`, unlike in Elasticsearch.

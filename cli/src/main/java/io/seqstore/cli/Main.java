@@ -33,6 +33,7 @@ import picocli.CommandLine.Command;
             SafeToStopCommand.class,
             DrainCommand.class,
             PromoteStaleCommand.class,
+            RecoverMetadataCommand.class,
             SalvageCommand.class
         })
 public final class Main {

@@ -14,7 +14,6 @@ import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.controller.client.ClusterWitness;
 import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
@@ -22,6 +21,7 @@ import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.client.ShardRequestBatcher;
 import io.seqstore.controller.client.UsageSampler;
 import io.seqstore.controller.client.VersionReader;
+import io.seqstore.controller.client.WitnessStore;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
@@ -58,6 +58,7 @@ public final class ControllerClient implements AutoCloseable {
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
     private static final long USAGE_INTERVAL_MILLIS = 5_000;
+    private static final long WITNESS_INTERVAL_MILLIS = 1_000;
 
     /** The value of a committed command, with metadata that contains its effect. */
     private record Committed(long value, ClusterMetadata metadata) {}
@@ -70,6 +71,7 @@ public final class ControllerClient implements AutoCloseable {
     private final Transport transport;
     private final String nodeName;
     private final IncarnationFile incarnationFile;
+    private final WitnessStore witnessStore;
     private final LeaderRequests leaderRequests;
     private final MetadataSubscription subscription;
     private final ShardRequestBatcher shardRequests;
@@ -87,13 +89,14 @@ public final class ControllerClient implements AutoCloseable {
         Path dataDirectory = Files.createDirectories(settings.get(NodeSettings.PATH_DATA));
         NodeNameFile.verifyName(dataDirectory, nodeName);
         incarnationFile = new IncarnationFile(dataDirectory);
+        witnessStore = new WitnessStore(nodeName, dataDirectory, settings.get(ControllerSettings.PATH_RUNTIME));
         leaderRequests = new LeaderRequests(transport, executor);
         subscription = new MetadataSubscription(
                 transport,
                 executor,
                 leaderRequests,
                 ControllerSettings.getControllers(settings, transport),
-                ClusterWitness.getPath(dataDirectory));
+                witnessStore);
         shardRequests =
                 new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), executor);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
@@ -104,9 +107,15 @@ public final class ControllerClient implements AutoCloseable {
     public static ControllerClient start(Settings settings, Transport transport) throws IOException {
         ControllerClient client = new ControllerClient(settings, transport);
         transport.registerHandler(MessageTypes.PING, message -> message.respond(new WireWriter(0)));
+        transport.registerHandler(
+                MessageTypes.READ_WITNESS,
+                message -> client.executor.execute(() -> message.respond(
+                        client.witnessStore.getExactWitness().writeTo(new WireWriter().writeString(client.nodeName)))));
         client.executor.execute(client.subscription::pollControllers);
         ControlThreads.scheduleRepeated(client.heartbeatExecutor, Heartbeat.INTERVAL_MILLIS, client::sendHeartbeats);
-        ControlThreads.scheduleRepeated(client.diskExecutor, USAGE_INTERVAL_MILLIS, client::runDiskTasks);
+        ControlThreads.scheduleRepeated(client.diskExecutor, USAGE_INTERVAL_MILLIS, client::reportUsage);
+        ControlThreads.scheduleRepeated(
+                client.diskExecutor, WITNESS_INTERVAL_MILLIS, client.witnessStore::persistWitness);
         return client;
     }
 
@@ -225,7 +234,7 @@ public final class ControllerClient implements AutoCloseable {
         heartbeatExecutor.shutdownNow();
         executor.shutdownNow();
         sendHeartbeats();
-        diskExecutor.execute(this::runDiskTasks);
+        diskExecutor.execute(witnessStore::persistWitness);
         diskExecutor.close();
     }
 
@@ -288,14 +297,14 @@ public final class ControllerClient implements AutoCloseable {
     }
 
     private void sendHeartbeats() {
-        Heartbeat heartbeat = new Heartbeat(
-                incarnation, stopping, durableLogPosition.getAsLong(), subscription.getWitnessedRaftIndex());
+        Heartbeat heartbeat =
+                new Heartbeat(incarnation, stopping, durableLogPosition.getAsLong(), witnessStore.getWitness());
         for (ControllerAddress controller : subscription.getControllers()) {
             transport.send(controller.endpoint(), Lane.CONTROL, MessageTypes.HEARTBEAT, heartbeat.encode());
         }
     }
 
-    private void runDiskTasks() {
+    private void reportUsage() {
         try {
             ControllerAddress leader = leaderRequests.getLeader();
             if (leader != null && !stopping) {
@@ -305,7 +314,6 @@ public final class ControllerClient implements AutoCloseable {
                         MessageTypes.REPORT_USAGE,
                         usageSampler.sampleUsage(writeCounters.get()).encode());
             }
-            subscription.persistWitness();
         } catch (IOException e) {
             LOG.warn("cannot access the data directory: {}", e.toString());
         }

@@ -9,12 +9,14 @@ import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.controller.client.ClusterWitness;
 import io.seqstore.controller.client.NodeNameFile;
+import io.seqstore.controller.client.WitnessStore;
+import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.raft.AppliedState;
 import io.seqstore.controller.raft.RaftNode;
@@ -53,7 +55,6 @@ public final class ControllerServer implements AutoCloseable {
     private final Transport transport;
     private final String nodeName;
     private final Duration nodeTimeout;
-    private final long witnessedVersion;
     private final RaftNode raft;
     private final CommandQueue commandQueue;
     private final FailureDetector failureDetector;
@@ -61,24 +62,23 @@ public final class ControllerServer implements AutoCloseable {
     private final CompletableFuture<?> started;
     private volatile AppliedState state = AppliedState.INITIAL;
     private long leaderTerm;
-    private long witnessedIndex = -1;
     private long tickCount;
     private boolean stateChangeInFlight;
 
     private ControllerServer(Settings settings, Transport transport, int snapshotInterval) throws IOException {
         this.transport = transport;
-        witnessedVersion = ClusterWitness.readFile(ClusterWitness.getPath(settings.get(NodeSettings.PATH_DATA)))
-                .metadataVersion();
         nodeName = settings.get(NodeSettings.NODE_NAME);
         nodeTimeout = settings.get(ControllerSettings.NODE_TIMEOUT);
         var options = new RaftOptions(
                 nodeName,
-                settings.get(NodeSettings.PATH_DATA).resolve("controller"),
+                settings.get(NodeSettings.PATH_DATA),
                 settings.get(ControllerSettings.PATH_RUNTIME),
                 ControllerSettings.getControllers(settings, transport),
                 settings.get(ControllerSettings.REJOIN_TIMEOUT),
                 snapshotInterval);
         raft = new RaftNode(options, transport, new RaftListener());
+        raft.recordWitness(
+                nodeName, new WitnessStore(nodeName, options.dataDirectory(), options.runtimeDirectory()).getWitness());
         commandQueue = new CommandQueue(raft, executor);
         failureDetector = new FailureDetector(nodeTimeout.toMillis());
         rebalanceScheduler = new RebalanceScheduler(
@@ -97,7 +97,7 @@ public final class ControllerServer implements AutoCloseable {
         NodeNameFile.verifyName(settings.get(NodeSettings.PATH_DATA), settings.get(NodeSettings.NODE_NAME));
         ControllerServer server = new ControllerServer(settings, transport, snapshotInterval);
         server.registerHandler(MessageTypes.HEARTBEAT, server::handleHeartbeat);
-        server.registerHandler(MessageTypes.POLL_METADATA, server.publisher::handlePoll);
+        server.registerHandler(MessageTypes.POLL_METADATA, server::handlePoll);
         server.registerHandler(MessageTypes.SUBMIT_COMMANDS, server::handleCommands);
         server.registerHandler(MessageTypes.CHANGE_VOTERS, server::handleVoterChange);
         server.registerHandler(MessageTypes.READ_VERSION, server::handleVersionRead);
@@ -151,10 +151,23 @@ public final class ControllerServer implements AutoCloseable {
 
     private void handleHeartbeat(InboundMessage message) {
         Heartbeat heartbeat = Heartbeat.readFrom(message.getPayload());
-        witnessedIndex = raft.recordWitnessedIndex(heartbeat.witnessedRaftIndex());
+        recordWitness(message.getSender(), heartbeat.witness());
         failureDetector.recordHeartbeat(message.getSender(), heartbeat);
         if (heartbeat.stopping()) {
             proposeStateChanges();
+        }
+    }
+
+    private void handlePoll(InboundMessage message) {
+        MetadataPoll poll = MetadataPoll.readFrom(message.getPayload());
+        recordWitness(message.getSender(), poll.witness());
+        publisher.handlePoll(poll, message);
+    }
+
+    private void recordWitness(String witnessName, ClusterWitness witness) {
+        raft.recordWitness(witnessName, witness);
+        if (raft.isStateIncomplete()) {
+            updateLeadership();
         }
     }
 
@@ -244,24 +257,15 @@ public final class ControllerServer implements AutoCloseable {
         publisher.expirePolls();
         if (leaderTerm > 0) {
             proposeCommands(failureDetector.collectLogPositions());
-        } else if (tickCount % (10L * TICKS_PER_SECOND) == 0 && raft.getLeaderTerm() > 0 && hasLostEntries()) {
-            LOG.error(
-                    "not serving metadata: a node has seen raftIndex={} and version={}, but this controller has {} and {}"
-                            + "; restore path.data/controller",
-                    witnessedIndex,
-                    witnessedVersion,
-                    state.raftIndex(),
-                    state.metadata().getVersion());
         }
     }
 
-    /** Each election adds a log entry, so the index alone would eventually hide a sole controller's loss. */
-    private boolean hasLostEntries() {
-        return state.raftIndex() < witnessedIndex || state.metadata().getVersion() < witnessedVersion;
-    }
-
     private void updateLeadership() {
-        long term = hasLostEntries() ? 0 : raft.getLeaderTerm();
+        Command acceptedLoss = raft.getAcceptedLoss();
+        if (acceptedLoss != null && raft.getLeaderTerm() > 0 && !stateChangeInFlight) {
+            submitStateChanges(List.of(acceptedLoss));
+        }
+        long term = raft.isStateIncomplete() ? 0 : raft.getLeaderTerm();
         if (term != leaderTerm) {
             LOG.info(
                     term > 0 ? "controller [{}] leads term {}" : "controller [{}] no longer leads term {}",
@@ -288,12 +292,16 @@ public final class ControllerServer implements AutoCloseable {
             commands.add(new Command.Tick());
         }
         if (!commands.isEmpty()) {
-            stateChangeInFlight = true;
-            commandQueue
-                    .submitCommands(commands)
-                    .whenComplete((ignored, failure) -> stateChangeInFlight = false)
-                    .thenRun(this::proposeStateChanges);
+            submitStateChanges(commands);
         }
+    }
+
+    private void submitStateChanges(List<Command> commands) {
+        stateChangeInFlight = true;
+        commandQueue
+                .submitCommands(commands)
+                .whenComplete((ignored, failure) -> stateChangeInFlight = false)
+                .thenRun(this::proposeStateChanges);
     }
 
     private void proposeCommands(List<Command> commands) {
@@ -308,7 +316,11 @@ public final class ControllerServer implements AutoCloseable {
             executor.execute(() -> {
                 ClusterMetadata previous = state.metadata();
                 state = applied;
+                raft.recordAppliedState(applied);
                 publisher.publishState(applied);
+                if (leaderTerm == 0) {
+                    updateLeadership();
+                }
                 MetadataDelta delta = applied.delta();
                 if (leaderTerm > 0 && delta != null) {
                     NodeChangeLog.logChanges(previous, delta);

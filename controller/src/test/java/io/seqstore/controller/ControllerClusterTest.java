@@ -10,10 +10,13 @@ import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.protocol.ControllerMembership;
+import io.seqstore.controller.protocol.MetadataLossReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -96,6 +99,73 @@ class ControllerClusterTest {
     }
 
     @Test
+    void laggingSurvivorOfTwoErasedDisksWaitsUntilOneOfThemReturns() throws IOException {
+        cluster.killMembers("c");
+        putEntry("only-on-a-and-b", "1");
+        cluster.killMembers("a", "b");
+        eraseDisk("a");
+        eraseDisk("b");
+        cluster.startMembers("a", "b", "c");
+        assertNoMetadataIsServed();
+        assertThat(awaitLossReport().readReport()).contains("have seen changes", "on node [c]");
+        cluster.killMembers("a");
+        replaceDirectory("a", "erased-a");
+        cluster.startMembers("a");
+        assertThat(putEntry("last", "1").findEntry("test", "only-on-a-and-b")).isNotNull();
+    }
+
+    /** The image includes the runtime directory, and the rolled-back metadata overtakes the version that c has seen. */
+    @Test
+    void nodeThatSawAnAbandonedVersionStopsTheLeaderUntilTheLossIsAccepted() throws IOException {
+        cluster.killMembers("a", "b");
+        copyDirectory(directory.resolve("a"), directory.resolve("image"));
+        copyDirectory(directory.resolve("runtime-a"), directory.resolve("memory-image"));
+        cluster.startMembers("a");
+        cluster.awaitRegistrations();
+        cluster.getClient("c").fetchLatestMetadata().join();
+        cluster.killMembers("a", "c");
+        restoreBlockLevelImage("a");
+        replaceDirectory("runtime-a", "memory-image");
+        Files.move(directory.resolve("c/controller"), directory.resolve("erased-c"));
+        cluster.startMembers("a", "b");
+        for (int round = 0; round < 20; round++) {
+            putEntry("counter", String.valueOf(round));
+        }
+
+        cluster.startMembers("c");
+        MetadataLossReport report = awaitLossReport();
+        assertThat(report.readReport()).contains("nodes [c] have seen changes");
+        assertThat(cluster.getClient("c").getMetadata().getVersion()).isZero();
+        assertThatThrownBy(() -> cluster.getClient("a").fetchLatestMetadata().get(1, TimeUnit.SECONDS))
+                .isInstanceOf(TimeoutException.class);
+        report.acceptLoss();
+        cluster.awaitRegistrations();
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tornLastEntryOnAllControllersNeedsNoOperatorButACorruptOneDoes(boolean torn) throws IOException {
+        cluster.killMembers("a", "b", "c");
+        for (String name : List.of("a", "b", "c")) {
+            eraseRuntimeDirectory(name);
+            // The varint 0x80 0x10 is a length of 2,048 bytes. The checksum that follows the content is wrong.
+            byte[] entry = new byte[4_096];
+            Arrays.fill(entry, 0, torn ? 600 : 2_054, (byte) 0x10);
+            entry[0] = (byte) 0x80;
+            try (var segments =
+                    Files.newDirectoryStream(directory.resolve(name, RAFT_DIRECTORY, "current"), "log_inprogress_*")) {
+                Files.write(segments.iterator().next(), entry, StandardOpenOption.APPEND);
+            }
+        }
+        cluster.startMembers("a", "b", "c");
+        if (!torn) {
+            awaitLossReport().acceptLoss();
+        }
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+    }
+
+    @Test
     void oldDiskAndLaggingFollowerDoNotFormAQuorum() throws IOException {
         cluster.setRejoinTimeout("500ms");
         cluster.killMembers("a", "b");
@@ -119,12 +189,7 @@ class ControllerClusterTest {
         cluster.startMembers("a");
         putEntry("only-on-a-and-c", "1");
         cluster.killMembers("a", "c");
-        // The marker keeps its inode and change time, as in an image of the file system.
-        Files.move(directory.resolve("a").resolve(RAFT_DIRECTORY), directory.resolve("newer-log"));
-        Files.move(
-                directory.resolve("image").resolve(RAFT_DIRECTORY),
-                directory.resolve("a").resolve(RAFT_DIRECTORY));
-        Files.delete(directory.resolve("a/cluster.witness"));
+        restoreBlockLevelImage("a");
         if (rebooted) {
             eraseRuntimeDirectory("a");
         }
@@ -239,6 +304,31 @@ class ControllerClusterTest {
                 source.toFile().list((parent, child) -> !child.endsWith(".tmp")), new String[0])) {
             copyDirectory(source.resolve(name), target.resolve(name));
         }
+    }
+
+    private MetadataLossReport awaitLossReport() throws IOException {
+        for (int attempt = 0; attempt < 3_000; attempt++) {
+            for (String name : List.of("a", "b", "c")) {
+                MetadataLossReport report = new MetadataLossReport(directory.resolve(name));
+                if (report.readReport() != null) {
+                    return report;
+                }
+            }
+            LockSupport.parkNanos(10_000_000);
+        }
+        throw new AssertionError("no controller reports lost metadata");
+    }
+
+    /** The marker keeps its inode and change time, as in an image of the file system. */
+    private void restoreBlockLevelImage(String name) throws IOException {
+        Files.move(directory.resolve(name, RAFT_DIRECTORY), directory.resolve("newer-log"));
+        Files.move(directory.resolve("image", RAFT_DIRECTORY), directory.resolve(name, RAFT_DIRECTORY));
+        Files.delete(directory.resolve(name, "cluster.witness"));
+    }
+
+    private void replaceDirectory(String name, String sourceName) throws IOException {
+        Files.move(directory.resolve(name), directory.resolve("replaced-" + name));
+        Files.move(directory.resolve(sourceName), directory.resolve(name));
     }
 
     private void eraseDisk(String name) throws IOException {

@@ -78,6 +78,11 @@ public record ShardMetadata(
                 shardId, term, nodeName, inSyncVersion + 1, historyId, inSyncCopies, assignedCopies, null);
     }
 
+    public ShardMetadata withPrimaryTerm(long term) {
+        return new ShardMetadata(
+                shardId, term, primaryNode, inSyncVersion, historyId, inSyncCopies, assignedCopies, handoffNode);
+    }
+
     /** Increments {@code inSyncVersion}, also if {@code copies} is unchanged. */
     public ShardMetadata withInSyncCopies(List<InSyncCopy> copies) {
         return new ShardMetadata(

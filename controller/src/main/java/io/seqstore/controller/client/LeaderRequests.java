@@ -76,7 +76,7 @@ public final class LeaderRequests {
     }
 
     void setLeader(ControllerAddress controller, long term) {
-        if (term > leaderTerm) {
+        if (term != leaderTerm || !controller.equals(leader)) {
             leader = controller;
             leaderTerm = term;
             pendingRequests.forEach(request -> sendAttempt(request, term));

@@ -6,12 +6,11 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,14 +39,12 @@ public final class MetadataSubscription {
     private final ScheduledExecutorService executor;
     private final LeaderRequests leaderRequests;
     private final List<ControllerAddress> configuredControllers;
-    private final Path witnessPath;
+    private final WitnessStore witnessStore;
     private final List<BiConsumer<ClusterMetadata, MetadataDelta>> listeners = new ArrayList<>();
     private final Set<Runnable> waiters = ConcurrentHashMap.newKeySet();
     private final Set<ControllerAddress> polledControllers = new HashSet<>();
     private volatile List<ControllerAddress> controllers;
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
-    private volatile ClusterWitness witness;
-    private ClusterWitness persistedWitness;
     private long nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS / 5;
 
     public MetadataSubscription(
@@ -55,18 +52,15 @@ public final class MetadataSubscription {
             ScheduledExecutorService executor,
             LeaderRequests leaderRequests,
             List<ControllerAddress> configuredControllers,
-            Path witnessPath)
-            throws IOException {
+            WitnessStore witnessStore) {
         this.transport = transport;
         this.executor = executor;
         this.leaderRequests = leaderRequests;
         this.configuredControllers = configuredControllers;
-        this.witnessPath = witnessPath;
+        this.witnessStore = witnessStore;
         controllers = configuredControllers;
-        witness = ClusterWitness.readFile(witnessPath);
-        persistedWitness = witness;
-        if (!witness.clusterUuid().isEmpty()) {
-            transport.setClusterUuid(witness.clusterUuid());
+        if (!witnessStore.getClusterUuid().isEmpty()) {
+            transport.setClusterUuid(witnessStore.getClusterUuid());
         }
     }
 
@@ -76,10 +70,6 @@ public final class MetadataSubscription {
 
     public List<ControllerAddress> getControllers() {
         return controllers;
-    }
-
-    public long getWitnessedRaftIndex() {
-        return witness.raftIndex();
     }
 
     public void addListener(BiConsumer<ClusterMetadata, MetadataDelta> listener) {
@@ -113,25 +103,13 @@ public final class MetadataSubscription {
         controllers.stream().filter(polledControllers::add).forEach(this::sendPoll);
     }
 
-    /** A failure is only logged, because a node with a full disk must still learn that an index was deleted. */
-    public synchronized void persistWitness() {
-        ClusterWitness current = witness;
-        if (current.metadataVersion() > persistedWitness.metadataVersion()) {
-            try {
-                current.writeFile(witnessPath);
-                persistedWitness = current;
-            } catch (IOException e) {
-                LOG.warn("cannot write [{}]: {}", witnessPath, e.toString());
-            }
-        }
-    }
-
     private void sendPoll(ControllerAddress controller) {
         if (!controllers.contains(controller)) {
             polledControllers.remove(controller);
             return;
         }
-        MetadataPoll poll = new MetadataPoll(metadata.getVersion(), leaderRequests.getLeaderTerm());
+        MetadataPoll poll =
+                new MetadataPoll(witnessStore.getWitness(), metadata.getVersion(), leaderRequests.getLeaderTerm());
         transport
                 .request(controller.endpoint(), Lane.CONTROL, MessageTypes.POLL_METADATA, poll.encode(), POLL_TIMEOUT)
                 .thenAcceptAsync(response -> handleResponse(controller, response), executor)
@@ -163,12 +141,16 @@ public final class MetadataSubscription {
             return;
         }
         long leaderTerm = response.readVarLong();
-        long raftIndex = response.readVarLong();
+        ClusterWitness witness = ClusterWitness.readFrom(response);
         List<MetadataDelta> deltas = response.readList(MetadataDelta::readFrom);
-        if (!deltas.isEmpty() && deltas.getLast().version() > metadata.getVersion()) {
-            updateWitness(deltas, raftIndex);
+        boolean newer = witness.metadataVersion() > metadata.getVersion();
+        if (newer) {
+            updateWitness(witness, deltas);
         }
-        leaderRequests.setLeader(controller, leaderTerm);
+        // Controllers that recover from the loss of most of their disks can continue in a lower term.
+        if (newer || leaderTerm > leaderRequests.getLeaderTerm()) {
+            leaderRequests.setLeader(controller, leaderTerm);
+        }
         for (MetadataDelta delta : deltas) {
             if (delta.baseVersion() == metadata.getVersion()) {
                 publishMetadata(metadata.applyDelta(delta), delta);
@@ -184,20 +166,19 @@ public final class MetadataSubscription {
      * Metadata that has lost an index would make this node delete its copies, so the witness is durable before the node
      * acts on a new index. A sole controller's log has no replica, so then this applies to every change.
      */
-    private void updateWitness(List<MetadataDelta> deltas, long raftIndex) {
-        MetadataDelta newest = deltas.getLast();
-        boolean foreign =
-                !witness.clusterUuid().isEmpty() && !witness.clusterUuid().equals(newest.clusterUuid());
-        if (foreign || newest.version() < witness.metadataVersion()) {
-            throw new IllegalStateException("refusing metadata with clusterUuid=" + newest.clusterUuid()
-                    + " and version=" + newest.version() + ": this data directory has seen " + witness);
+    private void updateWitness(ClusterWitness newest, List<MetadataDelta> deltas) {
+        ClusterWitness seen = witnessStore.getWitness();
+        if (!witnessStore.getClusterUuid().isEmpty()
+                && (!seen.clusterUuid().equals(newest.clusterUuid())
+                        || newest.metadataVersion() < seen.metadataVersion())) {
+            throw new IllegalStateException("refusing " + newest + ": this node has seen " + seen);
         }
-        witness = new ClusterWitness(newest.clusterUuid(), newest.version(), raftIndex);
+        witnessStore.recordWitness(newest);
         transport.setClusterUuid(newest.clusterUuid());
         if (metadata.getVersion() == 0
                 || controllers.size() == 1
                 || deltas.stream().anyMatch(delta -> !delta.changedIndices().isEmpty())) {
-            persistWitness();
+            witnessStore.persistWitness();
         }
     }
 

@@ -8,20 +8,19 @@ import io.seqstore.common.wire.WireWriter;
  *
  * @param incarnation 0 before registration
  * @param logPosition the durable position of the node's write-ahead log
- * @param witnessedRaftIndex the highest Raft log index that the node knows to be committed, or -1
  */
-public record Heartbeat(long incarnation, boolean stopping, long logPosition, long witnessedRaftIndex) {
+public record Heartbeat(long incarnation, boolean stopping, long logPosition, ClusterWitness witness) {
     public static final long INTERVAL_MILLIS = 300;
 
     public static Heartbeat readFrom(WireReader reader) {
-        return new Heartbeat(reader.readVarLong(), reader.readBoolean(), reader.readLong(), reader.readSignedVarLong());
+        return new Heartbeat(
+                reader.readVarLong(), reader.readBoolean(), reader.readLong(), ClusterWitness.readFrom(reader));
     }
 
     public WireWriter encode() {
-        return new WireWriter(32)
+        return witness.writeTo(new WireWriter(96)
                 .writeVarLong(incarnation)
                 .writeBoolean(stopping)
-                .writeLong(logPosition)
-                .writeSignedVarLong(witnessedRaftIndex);
+                .writeLong(logPosition));
     }
 }

@@ -9,6 +9,8 @@ public final class MessageTypes {
     public static final int REPORT_USAGE = 5;
     public static final int CHANGE_VOTERS = 6;
     public static final int READ_VERSION = 7;
+    public static final int READ_WITNESS = 8;
+    public static final int APPROVE_RECOVERY = 9;
     public static final int RAFT_STATUS = 10;
     public static final int RAFT_REQUEST_VOTE = 11;
     public static final int RAFT_APPEND_ENTRIES = 12;

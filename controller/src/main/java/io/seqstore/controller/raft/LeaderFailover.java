@@ -3,11 +3,8 @@ package io.seqstore.controller.raft;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,7 +42,11 @@ final class LeaderFailover {
     VoterStatus getStatus() {
         long term = member.getInfo().getCurrentTerm();
         return new VoterStatus(
-                term, member.getLastEntry(), member.getGate().getDirectoryState(), term == disconnectedLeaderTerm);
+                member.getGate().getId(),
+                term,
+                member.getLastEntry(),
+                member.getGate().getDirectoryState(),
+                term == disconnectedLeaderTerm);
     }
 
     void handleLeaderMessage() {
@@ -105,10 +106,7 @@ final class LeaderFailover {
                                             .anyMatch(status -> status.term() > ownStatus.term())) {
                                 return;
                             }
-                            String candidate = Collections.max(
-                                            new TreeMap<>(statuses).entrySet(),
-                                            Map.Entry.comparingByValue(Comparator.comparing(VoterStatus::lastEntry)))
-                                    .getKey();
+                            String candidate = VoterStatus.selectMostAdvanced(statuses);
                             boolean hasMajority = statuses.values().stream()
                                             .filter(VoterStatus::leaderDisconnected)
                                             .count()

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -131,6 +132,23 @@ final class RaftMember implements AutoCloseable {
         return selectLaterOfSnapshotAnd(division.getRaftLog().getLastEntryTermIndex());
     }
 
+    /** Returns the state that would result if the log were committed through {@code lastIndex}. */
+    AppliedState replayLog(long lastIndex) throws IOException {
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        ReplicatedState state = snapshot == null
+                ? new ReplicatedState()
+                : new ReplicatedState(snapshot.getFiles().getFirst().getPath());
+        for (long index = snapshot == null ? 0 : snapshot.getIndex() + 1; index <= lastIndex; index++) {
+            LogEntryProto entry = division.getRaftLog().get(index);
+            if (entry == null) {
+                throw new IOException("the Raft log has no entry with index=" + index);
+            } else if (entry.hasStateMachineLogEntry()) {
+                state.applyEntry(entry);
+            }
+        }
+        return state.toAppliedState(lastIndex, null);
+    }
+
     /** Must precede each Raft message and each published state. */
     void recordProgress() {
         if (gate.getDirectoryState() == DirectoryState.CURRENT && !isSoleVoter()) {
@@ -149,8 +167,8 @@ final class RaftMember implements AutoCloseable {
         return getLogStartIndex() >= 0 && logEndIndex < stateMachine.getSnapshotIndex();
     }
 
-    Path getLogDirectory() {
-        return division.getRaftStorage().getStorageDir().getCurrentDir().toPath();
+    static Path getLogDirectory(RaftOptions options) {
+        return options.getRaftDirectory().resolve(GROUP_ID.getUuid().toString(), "current");
     }
 
     boolean isSoleVoter() {
@@ -158,7 +176,7 @@ final class RaftMember implements AutoCloseable {
     }
 
     private void verifyDirectory() throws IOException {
-        DirectoryFingerprint fingerprint = new DirectoryFingerprint(options.directory());
+        DirectoryFingerprint fingerprint = new DirectoryFingerprint(options.getRaftDirectory());
         long term = getInfo().getCurrentTerm();
         boolean intact = fingerprint.isIntact();
         DirectoryState state = intact ? progressRecord.verifyProgress(term, getLastEntry()) : DirectoryState.REPLACED;

@@ -4,8 +4,10 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.controller.state.Command;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
@@ -20,7 +22,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -51,7 +52,8 @@ public final class RaftNode implements AutoCloseable {
     private final ScheduledExecutorService executor = ControlThreads.createExecutor("raft-supervisor");
     private final ExecutorService requestExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("raft-request-", 0).daemon().factory());
-    private final AtomicLong witnessedIndex = new AtomicLong(-1);
+    private final ScheduledExecutorService recoveryExecutor = ControlThreads.createExecutor("metadata-recovery");
+    private final UnmatchedWitnesses unmatchedWitnesses = new UnmatchedWitnesses();
     private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
 
     /** The reset delay is random, so that the controllers do not all reopen Ratis at the same time. */
@@ -62,15 +64,17 @@ public final class RaftNode implements AutoCloseable {
     private final Transport transport;
     private final Listener listener;
     private final DirectoryFingerprint fingerprint;
+    private final MetadataRecovery recovery;
     private volatile @Nullable RaftMember member;
 
     private long tickCount;
 
-    public RaftNode(RaftOptions options, Transport transport, Listener listener) {
+    public RaftNode(RaftOptions options, Transport transport, Listener listener) throws IOException {
         this.options = options;
         this.transport = transport;
         this.listener = listener;
-        fingerprint = new DirectoryFingerprint(options.directory());
+        fingerprint = new DirectoryFingerprint(options.getRaftDirectory());
+        recovery = new MetadataRecovery(options, transport, unmatchedWitnesses);
     }
 
     /** Opens the Raft directory in the background. The future fails if it is unusable. */
@@ -87,6 +91,15 @@ public final class RaftNode implements AutoCloseable {
                     message -> message.respondWhenComplete(
                             CompletableFuture.supplyAsync(() -> handleRaftRequest(message), requestExecutor)));
         }
+        transport.registerHandler(
+                MessageTypes.APPROVE_RECOVERY,
+                message -> message.respondWhenComplete(CompletableFuture.supplyAsync(
+                        () -> {
+                            recovery.handleApproval(getMember().getGate(), message.getPayload());
+                            return new WireWriter(0);
+                        },
+                        requestExecutor)));
+        ControlThreads.scheduleRepeated(recoveryExecutor, TICK_MILLIS, this::runRecoveryRound);
         ControlThreads.scheduleRepeated(executor, TICK_MILLIS, this::superviseMember);
         return started;
     }
@@ -101,9 +114,25 @@ public final class RaftNode implements AutoCloseable {
         return current.getInfo().isLeaderReady() && term == current.getInfo().getCurrentTerm() ? term : 0;
     }
 
-    /** Notes that some node has seen {@code raftIndex} committed. No candidate with a shorter log is supported. */
-    public long recordWitnessedIndex(long raftIndex) {
-        return witnessedIndex.accumulateAndGet(raftIndex, Math::max);
+    /** Notes what a node has seen committed. No candidate with a shorter log is supported. */
+    public void recordWitness(String nodeName, ClusterWitness witness) {
+        unmatchedWitnesses.recordWitness(nodeName, witness);
+    }
+
+    /** Sets the state that the witnesses are compared with. */
+    public void recordAppliedState(AppliedState state) {
+        unmatchedWitnesses.applyState(state);
+        recovery.applyState(state);
+    }
+
+    /** Returns whether the recorded state is known to lack a change, so that it must not be served. */
+    public boolean isStateIncomplete() {
+        return !unmatchedWitnesses.isEmpty() || getAcceptedLoss() != null;
+    }
+
+    /** Returns the command that a leader must commit before any other, if an operator has accepted a loss. */
+    public @Nullable Command getAcceptedLoss() {
+        return recovery.getAcceptedLoss();
     }
 
     public List<ControllerAddress> getVoters() {
@@ -155,6 +184,7 @@ public final class RaftNode implements AutoCloseable {
     /** Transfers the leadership first, if this controller has it. */
     @Override
     public void close() {
+        recoveryExecutor.shutdown();
         executor.close();
         if (getLeaderTerm() > 0) {
             getMember().getFailover().transferLeadership();
@@ -187,16 +217,27 @@ public final class RaftNode implements AutoCloseable {
                 current.getFailover().checkFlushProgress();
             }
         } catch (IOException | RuntimeException e) {
-            if (!started.completeExceptionally(
-                    new IOException("cannot open the controller directory [" + options.directory() + "]: " + e, e))) {
-                LOG.warn("controller directory [{}] failed: {}", options.directory(), e.toString());
+            if (!started.completeExceptionally(new IOException(
+                    "cannot open the controller directory [" + options.getRaftDirectory() + "]: " + e, e))) {
+                LOG.warn("controller directory [{}] failed: {}", options.getRaftDirectory(), e.toString());
             }
+        }
+    }
+
+    private void runRecoveryRound() {
+        RaftMember current = member;
+        try {
+            if (current != null) {
+                recovery.runRound(current);
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot check the Raft log for lost entries: {}", e.toString());
         }
     }
 
     private void updateGate(RaftMember current) throws IOException {
         RejoinGate gate = current.getGate();
-        if (!gate.acceptsLeader(Long.MAX_VALUE)) {
+        if (!gate.isOpen()) {
             List<ControllerAddress> otherVoters = current.getOtherVoters();
             Set<String> names =
                     otherVoters.stream().map(ControllerAddress::name).collect(Collectors.toSet());
@@ -206,7 +247,8 @@ public final class RaftNode implements AutoCloseable {
             if (!gate.tryOpen(names, timedOut) && tickCount % TICKS_PER_WARNING == 0) {
                 LOG.warn(
                         "this controller's directory may be empty or old, so it does not vote until it has heard from {}"
-                                + "; start a lost controller with an empty path.data, or see cluster.controller_rejoin_timeout",
+                                + "; start a lost controller with an empty path.data, or see cluster.controller_rejoin_timeout"
+                                + "; if all are running, the one with the most advanced Raft log has logged the reason",
                         otherVoters);
             }
             VoterStatus.requestAll(transport, otherVoters, (voterName, status) -> {
@@ -228,10 +270,13 @@ public final class RaftNode implements AutoCloseable {
     /** Falls back to the readable prefix of the log, then to an empty directory. Both count as a replaced directory. */
     private RaftMember openMember() throws IOException {
         try {
+            TornLogTail.truncateTornEntry(RaftMember.getLogDirectory(options));
             return createMember(false);
         } catch (IOException | RuntimeException e) {
             LOG.warn(
-                    "cannot read controller directory [{}], truncating its log: {}", options.directory(), e.toString());
+                    "cannot read controller directory [{}], truncating its log: {}",
+                    options.getRaftDirectory(),
+                    e.toString());
             fingerprint.invalidateFingerprint();
             if (!started.isDone()) {
                 copyDirectory(createCorruptPath());
@@ -245,19 +290,19 @@ public final class RaftNode implements AutoCloseable {
             }
             Path corruptDirectory = createCorruptPath();
             LOG.warn("moving the corrupt controller directory to [{}]: {}", corruptDirectory, e.toString());
-            Files.move(options.directory(), corruptDirectory);
+            Files.move(options.getRaftDirectory(), corruptDirectory);
             return createMember(false);
         }
     }
 
     private Path createCorruptPath() {
-        return Path.of(options.directory() + ".corrupt-" + UUID.randomUUID());
+        return Path.of(options.getRaftDirectory() + ".corrupt-" + UUID.randomUUID());
     }
 
     private void copyDirectory(Path target) throws IOException {
-        try (Stream<Path> paths = Files.walk(options.directory())) {
+        try (Stream<Path> paths = Files.walk(options.getRaftDirectory())) {
             for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(options.directory().relativize(path)));
+                Files.copy(path, target.resolve(options.getRaftDirectory().relativize(path)));
             }
         }
     }
@@ -267,14 +312,13 @@ public final class RaftNode implements AutoCloseable {
                 options,
                 transport,
                 listener,
-                witnessedIndex::get,
+                () -> getAcceptedLoss() == null ? unmatchedWitnesses.getMaxRaftIndex() : -1,
                 options.createProperties(electionBackoff.getMultiplier(), truncateCorruptLog));
         if (!created.isLogBehindSnapshot()) {
             return created;
         }
-        Path logDirectory = created.getLogDirectory();
         created.close();
-        try (var segments = Files.newDirectoryStream(logDirectory, "log_*")) {
+        try (var segments = Files.newDirectoryStream(RaftMember.getLogDirectory(options), "log_*")) {
             for (Path segment : segments) {
                 Files.delete(segment);
             }

@@ -21,19 +21,25 @@ import org.apache.ratis.util.TimeDuration;
  */
 public record RaftOptions(
         String nodeName,
-        Path directory,
+        Path dataDirectory,
         Path runtimeDirectory,
         List<ControllerAddress> initialVoters,
         Duration rejoinTimeout,
         int snapshotInterval) {
+    public static final int ENTRY_FORMAT_VERSION = 1;
     public static final int MAX_ENTRY_BYTES = 4 << 20;
     public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
     static final int RETAINED_SNAPSHOT_COUNT = 2;
 
+    Path getRaftDirectory() {
+        return dataDirectory.resolve("controller");
+    }
+
     RaftProperties createProperties(int electionTimeoutMultiplier, boolean truncateCorruptLog) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
-        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+        RaftServerConfigKeys.setStorageDir(
+                properties, List.of(getRaftDirectory().toFile()));
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(500L * electionTimeoutMultiplier));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ofMillis(800L * electionTimeoutMultiplier));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, ofMillis(50));

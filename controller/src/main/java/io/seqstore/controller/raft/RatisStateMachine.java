@@ -2,10 +2,7 @@ package io.seqstore.controller.raft;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.metadata.MetadataDelta;
-import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.controller.protocol.StateFile;
-import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
 import io.seqstore.controller.state.ControllerStateMachine;
 import java.io.File;
@@ -32,15 +29,12 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs {@link ControllerStateMachine} inside Ratis. A log entry is a time and a list of commands; its reply is the
- * resulting metadata version and the list of results.
- */
+/** Runs {@link ReplicatedState} inside Ratis. An entry's reply is the resulting metadata version and the list of results. */
 final class RatisStateMachine extends BaseStateMachine {
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final RaftNode.Listener listener;
     private final RaftMember member;
-    private ControllerStateMachine state = new ControllerStateMachine();
+    private ReplicatedState state = new ReplicatedState();
     private volatile boolean logFailed;
 
     RatisStateMachine(RaftNode.Listener listener, RaftMember member) {
@@ -84,17 +78,14 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        WireReader reader =
-                new WireReader(entry.getStateMachineLogEntry().getLogData().toByteArray());
-        ControllerStateMachine.Outcome outcome =
-                state.applyCommands(reader.readLong(), reader.readList(Command::readFrom));
+        ControllerStateMachine.Outcome outcome = state.applyEntry(entry);
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         if (outcome.delta() != null && member.isSoleVoter() && member.getInfo().isLeaderReady()) {
             writeRedundantSnapshot();
         }
         publishState(entry.getIndex(), outcome.delta());
         WireWriter reply = new WireWriter()
-                .writeVarLong(state.getMetadata().getVersion())
+                .writeVarLong(state.getMetadataVersion())
                 .writeCollection(outcome.results(), CommandResult::writeTo);
         return CompletableFuture.completedFuture(toMessage(reply));
     }
@@ -110,7 +101,7 @@ final class RatisStateMachine extends BaseStateMachine {
     public long takeSnapshot() throws IOException {
         TermIndex lastApplied = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
-        StateFile.writeFile(file.toPath(), state::writeSnapshot);
+        state.writeSnapshot(file.toPath());
         FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, lastApplied));
         return lastApplied.getIndex();
@@ -150,7 +141,7 @@ final class RatisStateMachine extends BaseStateMachine {
         if (snapshot != null) {
             Path path = snapshot.getFile().getPath();
             try {
-                state = ControllerStateMachine.readSnapshot(StateFile.readFile(path));
+                state = new ReplicatedState(path);
             } catch (CorruptDataException e) {
                 // The next attempt to open the directory starts from the previous snapshot and the log.
                 Files.move(path, path.resolveSibling("corrupt-snapshot"), StandardCopyOption.REPLACE_EXISTING);
@@ -163,7 +154,6 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private void publishState(long raftIndex, @Nullable MetadataDelta delta) {
         member.recordProgress();
-        listener.onStateApplied(new AppliedState(
-                raftIndex, state.getMetadata(), delta, state.getTimeMillis(), state.computeNextDeadlineMillis()));
+        listener.onStateApplied(state.toAppliedState(raftIndex, delta));
     }
 }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -12,11 +13,16 @@ import org.apache.ratis.server.protocol.TermIndex;
  * <p>After a start, the controller takes no part in Raft until it knows the status of all other voters, or more than
  * half of them report a directory that was not replaced. Whatever it promised before is known to one of those. It then accepts no
  * leader of a lower term than they had, and supports only candidates, itself included, with a higher term and a log as
- * advanced as theirs. A controller whose {@link ProgressRecord} proves its directory current does not wait. Thread-safe.
+ * advanced as theirs. A controller whose {@link ProgressRecord} proves its directory current does not wait.
+ *
+ * <p>If a majority of the directories was replaced, a committed entry may be in no log. The gate then also needs the
+ * approval of {@link MetadataRecovery}. Thread-safe.
  */
 final class RejoinGate {
     private final Map<String, VoterStatus> statuses = new HashMap<>();
+    private final long id = ThreadLocalRandom.current().nextLong();
     private boolean open;
+    private boolean recoveryApproved;
     private DirectoryState directoryState = DirectoryState.REPLACED;
     private long minimumTerm;
     private TermIndex minimumEntry = VoterStatus.NO_ENTRY;
@@ -37,12 +43,13 @@ final class RejoinGate {
 
     /** Opens the gate if the reports suffice, and returns whether it is open. */
     synchronized boolean tryOpen(Set<String> otherVoters, boolean timedOut) {
-        long intactCount = statuses.values().stream()
-                .filter(status -> status.directoryState() != DirectoryState.REPLACED)
-                .count();
+        long replacedCount =
+                statuses.values().stream().filter(VoterStatus::isReplaced).count();
+        boolean majorityReplaced = isMajorityReplaced(
+                replacedCount + (directoryState == DirectoryState.REPLACED ? 1 : 0), otherVoters.size() + 1);
         if (!open
-                && (statuses.keySet().containsAll(otherVoters)
-                        || intactCount > otherVoters.size() / 2
+                && ((statuses.keySet().containsAll(otherVoters) && (!majorityReplaced || recoveryApproved))
+                        || statuses.size() - replacedCount > otherVoters.size() / 2
                         || (directoryState == DirectoryState.UNVERIFIED && timedOut))) {
             open = true;
             minimumEntry = statuses.values().stream()
@@ -51,6 +58,23 @@ final class RejoinGate {
                     .orElse(VoterStatus.NO_ENTRY);
         }
         return open;
+    }
+
+    /** A sole controller has no other log to wait for, so only the nodes' witnesses can stop it. */
+    static boolean isMajorityReplaced(long replacedCount, int voterCount) {
+        return voterCount > 1 && replacedCount > voterCount / 2;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    synchronized boolean isOpen() {
+        return open;
+    }
+
+    synchronized void approveRecovery() {
+        recoveryApproved = true;
     }
 
     synchronized DirectoryState getDirectoryState() {

@@ -62,7 +62,9 @@ public final class CommandQueue {
             batchBytes += batch.getLast().encoded.getLength();
         }
         queuedBytes -= batchBytes;
-        WireWriter entry = new WireWriter(batchBytes + 16).writeLong(FaultPoints.getWallClockMillis());
+        WireWriter entry = new WireWriter(batchBytes + 16)
+                .writeByte(RaftOptions.ENTRY_FORMAT_VERSION)
+                .writeLong(FaultPoints.getWallClockMillis());
         entry.writeVarInt(batch.stream().mapToInt(Submission::commandCount).sum());
         batch.forEach(
                 submission -> entry.writeRawBytes(submission.encoded.getBuffer(), 0, submission.encoded.getLength()));

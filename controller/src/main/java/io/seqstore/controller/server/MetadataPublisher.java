@@ -32,11 +32,9 @@ public final class MetadataPublisher {
     private long historyBytes;
     private long leaderTerm;
 
-    public void handlePoll(InboundMessage message) {
+    public void handlePoll(MetadataPoll poll, InboundMessage message) {
         var open = new OpenPoll(
-                MetadataPoll.readFrom(message.getPayload()),
-                message,
-                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MetadataPoll.EXPIRY_MILLIS));
+                poll, message, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MetadataPoll.EXPIRY_MILLIS));
         if (!answerPoll(open)) {
             pollsByNode.put(message.getSender() + "@" + message.getSenderEndpoint(), open);
         }
@@ -56,7 +54,9 @@ public final class MetadataPublisher {
         }
         snapshot = null;
         MetadataDelta delta = applied.delta();
-        if (delta == null || delta.baseVersion() != previousVersion) {
+        if (delta == null || delta.version() != previousVersion + 1) {
+            // Versions are skipped after a loss of metadata, when a node may hold another state under an earlier
+            // number.
             deltasByBaseVersion.clear();
             historyBytes = 0;
         } else {
@@ -90,9 +90,9 @@ public final class MetadataPublisher {
         }
         Collection<byte[]> deltas = behind ? getDeltasAfter(open.poll.version()) : List.of();
         WireWriter response = new WireWriter(
-                32 + deltas.stream().mapToInt(delta -> delta.length).sum());
-        response.writeVarLong(leaderTerm)
-                .writeVarLong(state.raftIndex())
+                96 + deltas.stream().mapToInt(delta -> delta.length).sum());
+        state.toWitness()
+                .writeTo(response.writeVarLong(leaderTerm))
                 .writeCollection(deltas, (delta, output) -> output.writeRawBytes(delta, 0, delta.length));
         open.message.respond(response);
         return true;

@@ -2,8 +2,10 @@ package io.seqstore.controller.state;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeDescriptor;
@@ -41,6 +43,7 @@ public sealed interface Command {
             case 11 -> new MoveCopy(reader.readShardId(), reader.readString(), reader.readString());
             case 12 -> new MovePrimary(reader.readShardId(), reader.readString());
             case 13 -> new PromoteStaleCopy(reader.readShardId(), reader.readVarLong(), reader.readString());
+            case 14 -> new AcceptMetadataLoss(reader.readLong());
             default -> throw new CorruptDataException("unknown controller command tag=" + tag);
         };
     }
@@ -177,6 +180,29 @@ public sealed interface Command {
         @Override
         public void writeTo(WireWriter writer) {
             writer.writeByte(12).writeShardId(shardId).writeString(targetNode);
+        }
+    }
+
+    /**
+     * Continues from metadata that may lack committed changes. It skips every number that those can have assigned, and
+     * chooses each shard's primary again. {@code acceptanceId} is random and identifies a retry.
+     */
+    record AcceptMetadataLoss(long acceptanceId) implements Command {
+        /** Exceeds the number of versions, incarnations, ids and terms that the lost changes can have assigned. */
+        static final long SKIPPED_COUNT = 10_000_000;
+
+        /** Names the metadata entry that records this command. */
+        EntryKey getEntryKey() {
+            return new EntryKey("accepted_metadata_loss", Long.toHexString(acceptanceId));
+        }
+
+        public boolean isAppliedIn(ClusterMetadata metadata) {
+            return metadata.findEntry(getEntryKey().kind(), getEntryKey().name()) != null;
+        }
+
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(14).writeLong(acceptanceId);
         }
     }
 

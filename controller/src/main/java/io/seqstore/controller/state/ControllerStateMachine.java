@@ -113,6 +113,14 @@ public final class ControllerStateMachine {
             case Command.MoveCopy move -> shards.moveCopy(move);
             case Command.MovePrimary move -> shards.movePrimary(move);
             case Command.PromoteStaleCopy promote -> shards.promoteStaleCopy(promote);
+            case Command.AcceptMetadataLoss accept -> {
+                if (!accept.isAppliedIn(getMetadata())) {
+                    editor.skipVersions(accept.getEntryKey());
+                    nodes.skipIncarnations();
+                    transactions.skipIndexIds();
+                    shards.revokeAllPrimaries();
+                }
+            }
         }
         return 0;
     }

@@ -48,6 +48,10 @@ final class CopyPlanner {
                 .withAssignedCopies(filterCopies(shard, copy -> !copy.nodeName().equals(nodeName)));
     }
 
+    void skipCopyIds() {
+        lastCopyId += Command.AcceptMetadataLoss.SKIPPED_COUNT;
+    }
+
     void writeState(WireWriter writer) {
         writer.writeVarLong(lastCopyId);
     }

@@ -39,7 +39,23 @@ final class MetadataEditor {
     }
 
     long getNextVersion() {
-        return committed.getVersion() + 1;
+        return Math.max(working.getVersion(), committed.getVersion() + 1);
+    }
+
+    /** Moves past every version that lost changes can have had, and records that under {@code key}. */
+    void skipVersions(EntryKey key) {
+        long version = getNextVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT;
+        applyEdit(new MetadataDelta(
+                working.getVersion(),
+                version,
+                working.getClusterUuid(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(new MetadataEntry(key, version, "{}")),
+                List.of()));
     }
 
     void setClusterUuid(String clusterUuid) {

@@ -153,6 +153,10 @@ final class NodeRegistry {
         editor.deleteNode(nodeName);
     }
 
+    void skipIncarnations() {
+        lastIncarnation += Command.AcceptMetadataLoss.SKIPPED_COUNT;
+    }
+
     void writeState(WireWriter writer) {
         writer.writeVarLong(lastIncarnation).writeCollection(registrations.values(), Registration::writeTo);
     }

@@ -16,6 +16,20 @@ final class PendingShard {
     private long waitStartMillis = NEVER;
     private long deadlineMillis = NEVER;
     private boolean waitingForNode;
+    private boolean metadataLost;
+
+    /** Notes that the shard may have had later terms and in-sync sets than the metadata shows. */
+    void markMetadataLost() {
+        metadataLost = true;
+        endWait();
+    }
+
+    /** Returns whether {@link #markMetadataLost} was called since the last promotion. */
+    boolean clearMetadataLost() {
+        boolean wasLost = metadataLost;
+        metadataLost = false;
+        return wasLost;
+    }
 
     void addReport(CopyReport report) {
         reportsByNode.put(report.nodeName(), report);
@@ -63,7 +77,7 @@ final class PendingShard {
     }
 
     boolean isSettled() {
-        return !waitingForNode && deadlineMillis == NEVER && reportsByNode.isEmpty();
+        return !waitingForNode && !metadataLost && deadlineMillis == NEVER && reportsByNode.isEmpty();
     }
 
     static PendingShard readFrom(WireReader reader) {
@@ -71,12 +85,16 @@ final class PendingShard {
         pending.waitStartMillis = reader.readLong();
         pending.deadlineMillis = reader.readLong();
         pending.waitingForNode = reader.readBoolean();
+        pending.metadataLost = reader.readBoolean();
         reader.readList(CopyReport::readFrom).forEach(pending::addReport);
         return pending;
     }
 
     void writeTo(WireWriter writer) {
-        writer.writeLong(waitStartMillis).writeLong(deadlineMillis).writeBoolean(waitingForNode);
+        writer.writeLong(waitStartMillis)
+                .writeLong(deadlineMillis)
+                .writeBoolean(waitingForNode)
+                .writeBoolean(metadataLost);
         writer.writeCollection(reportsByNode.values(), CopyReport::writeTo);
     }
 }

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The promotion rules. It never removes a copy from an in-sync set. */
+/** The promotion rules. It removes a copy from an in-sync set only after an operator has accepted data loss. */
 final class PrimarySelector {
     /** How long the other copies may take to report after the first usable one. */
     static final long REPORT_TIMEOUT_MILLIS = 5_000;
@@ -100,7 +100,17 @@ final class PrimarySelector {
                         .map(copy -> copy.nodeName().equals(best.nodeName())
                                 ? new InSyncCopy(copy.copyId(), copy.nodeName(), best.incarnation())
                                 : copy);
-        return shard.withInSyncCopies(inSyncCopies.toList()).withPrimary(best.nodeName());
+        ShardMetadata updated = shard.withInSyncCopies(inSyncCopies.toList());
+        if (pending.clearMetadataLost()) {
+            updated = updated.withPrimaryTerm(shard.primaryTerm() + Command.AcceptMetadataLoss.SKIPPED_COUNT);
+            if (reports.size() < shard.assignedCopies().size()) {
+                // A copy that was not compared may be ahead, so this is the forced promotion of a stale copy.
+                updated = updated.withInSyncCopies(
+                                List.of(createInSyncCopy(shard, best.nodeName(), best.incarnation())))
+                        .withNextHistoryId();
+            }
+        }
+        return updated.withPrimary(best.nodeName());
     }
 
     static InSyncCopy createInSyncCopy(ShardMetadata shard, String nodeName, long incarnation) {

@@ -122,6 +122,15 @@ final class ShardController {
                 updated.withInSyncCopies(List.of(primary)).withNextHistoryId().withPrimary(node.name()));
     }
 
+    /** After a loss of metadata, only the copies' reports show which of them is the most advanced. */
+    void revokeAllPrimaries() {
+        copyPlanner.skipCopyIds();
+        for (ShardMetadata shard : editor.getMetadata().getShards()) {
+            getPendingShard(shard.shardId()).markMetadataLost();
+            editor.putShard(shard.withPrimary(null));
+        }
+    }
+
     /** Promotes and allocates for every shard whose inputs changed in this log entry or whose deadline has passed. */
     void evaluateShards(long nowMillis, boolean clockMovedBack) {
         Set<ShardId> shardIds = editor.collectAffectedShards();

@@ -50,6 +50,10 @@ final class TransactionExecutor {
         }
     }
 
+    void skipIndexIds() {
+        lastIndexId += Command.AcceptMetadataLoss.SKIPPED_COUNT;
+    }
+
     void writeState(WireWriter writer) {
         writer.writeVarLong(lastIndexId).writeCollection(committedTransactionIds, (id, output) -> output.writeLong(id));
     }

@@ -13,10 +13,10 @@ class RejoinGateTest {
     @Test
     void replacedDirectoryNeverTimesOutAndSupportsOnlyCurrentCandidates() {
         RejoinGate gate = new RejoinGate();
-        gate.recordStatus("b", new VoterStatus(6, TermIndex.valueOf(6, 95), DirectoryState.CURRENT, false));
+        gate.recordStatus("b", new VoterStatus(0, 6, TermIndex.valueOf(6, 95), DirectoryState.CURRENT, false));
         assertThat(gate.tryOpen(Set.of("b", "c"), true)).isFalse();
         assertThat(gate.acceptsLeader(6)).isFalse();
-        gate.recordStatus("c", new VoterStatus(7, NEWEST_ENTRY, DirectoryState.CURRENT, false));
+        gate.recordStatus("c", new VoterStatus(0, 7, NEWEST_ENTRY, DirectoryState.CURRENT, false));
         assertThat(gate.tryOpen(Set.of("b", "c"), false)).isTrue();
         assertThat(gate.acceptsLeader(6)).isFalse();
         assertThat(gate.acceptsLeader(7)).isTrue();
@@ -29,7 +29,7 @@ class RejoinGateTest {
     void threeIntactVotersOfFiveSuffice() {
         RejoinGate gate = new RejoinGate();
         for (String voterName : List.of("b", "c", "d")) {
-            gate.recordStatus(voterName, new VoterStatus(7, NEWEST_ENTRY, DirectoryState.CURRENT, false));
+            gate.recordStatus(voterName, new VoterStatus(0, 7, NEWEST_ENTRY, DirectoryState.CURRENT, false));
             assertThat(gate.tryOpen(Set.of("b", "c", "d", "e"), false)).isEqualTo(voterName.equals("d"));
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.ControllerStateMachine;
@@ -51,7 +52,8 @@ class FailureDetectorTest {
             detector.advanceTick();
             for (String name : senders) {
                 detector.recordHeartbeat(
-                        name, new Heartbeat(state.getMetadata().getNode(name).incarnation(), false, 0, -1));
+                        name,
+                        new Heartbeat(state.getMetadata().getNode(name).incarnation(), false, 0, ClusterWitness.NONE));
             }
             state.applyCommands(1, detector.computeStateChanges(state.getMetadata()));
         }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The exit status and the combined output of a finished process. */
-record CommandResult(int exitStatus, String output) {
+public record CommandResult(int exitStatus, String output) {
     static final Path HOME = Path.of(System.getProperty("seqstore.home"));
 
     /** Runs the built command directly, because the launcher might rebuild jars that other tests are using. */
@@ -26,7 +26,7 @@ record CommandResult(int exitStatus, String output) {
         return command;
     }
 
-    static CommandResult runSeqstore(String... arguments) throws IOException, InterruptedException {
+    public static CommandResult runSeqstore(String... arguments) throws IOException, InterruptedException {
         return runCommand(createSeqstoreCommand(arguments));
     }
 
@@ -48,7 +48,7 @@ record CommandResult(int exitStatus, String output) {
         }
     }
 
-    String requireStatus(int expectedStatus) {
+    public String requireStatus(int expectedStatus) {
         assertThat(exitStatus).as(output).isEqualTo(expectedStatus);
         return output;
     }

@@ -1,0 +1,76 @@
+package io.seqstore.controller.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A record of fixed length in {@code path.runtime}, which no restore of a disk rolls back. It is not synced: on a memory
+ * file system it survives the process, and after a reboot it is absent instead of stale. Not thread-safe.
+ */
+public final class RuntimeFile {
+    private static final Logger LOG = LoggerFactory.getLogger(RuntimeFile.class);
+
+    private final Path directory;
+    private final Path path;
+    private byte[] lastRecord = new byte[0];
+    private boolean failed;
+
+    /** The file name is derived from {@code nodeName} and {@code subject}, the path that the record describes. */
+    public RuntimeFile(Path directory, String nodeName, Path subject) {
+        this.directory = directory;
+        String key = nodeName + subject.toAbsolutePath().normalize();
+        path = directory.resolve(subject.getFileName() + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
+    }
+
+    /** Returns null if there is no record. */
+    public @Nullable WireReader readRecord() throws IOException {
+        return Files.isReadable(path) && Files.size(path) > 0 ? new WireReader(Files.readAllBytes(path)) : null;
+    }
+
+    /** Deletes the record if it cannot be written, and throws if that fails too. */
+    public void writeRecord(WireWriter writer) {
+        byte[] record = writer.toByteArray();
+        if (failed || Arrays.equals(record, lastRecord)) {
+            return;
+        }
+        try {
+            if (lastRecord.length == 0) {
+                // This also fails for a directory that another user created.
+                Files.setPosixFilePermissions(
+                        Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+            }
+            // Ratis interrupts its threads, which would abort a write to a FileChannel.
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                file.write(record);
+            }
+            lastRecord = record;
+        } catch (IOException e) {
+            LOG.warn("cannot write [{}], so the next start counts as one after a reboot: {}", path, e.toString());
+            deleteRecord();
+            failed = true;
+        }
+    }
+
+    public void deleteRecord() {
+        try {
+            if (Files.exists(path)) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.seqstore.tests.faults;
+
+import static io.seqstore.tests.Polling.retryUntilSuccess;
+import static io.seqstore.tests.cli.CommandResult.runSeqstore;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.cli.cluster.LocalNode;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+
+/** Two of three controllers lose their disks, so committed metadata may be in no Raft log. */
+class MetadataLossIT {
+    /** Node 3 has left the in-sync set, but its own Raft log does not show that. */
+    @Test
+    void laggingSurvivorServesNothingUntilAnOperatorAcceptsTheLoss() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            createIndex(cluster);
+            putDocument(cluster, "old");
+            cluster.killNodes("node-3");
+            putDocument(cluster, "new");
+            cluster.killNodes("node-1", "node-2");
+            replaceMachines(cluster, "node-1", "node-2");
+            cluster.startNodes("node-1", "node-2", "node-3");
+
+            JsonResponse response = cluster.getClient("node-3").get("/logs/_doc/1");
+            assertThat(response.status()).as(response.text()).isEqualTo(503);
+            assertThat(acceptLoss(cluster)).contains("controllers [node-1, node-2]", "on node [node-3]");
+            assertAllCopiesHold(cluster, "old");
+            putDocument(cluster, "newest");
+            assertAllCopiesHold(cluster, "newest");
+            assertThat(runSeqstore(
+                                    "recover-metadata",
+                                    cluster.getNode("node-3").getDataDirectory().toString(),
+                                    "--accept-data-loss")
+                            .requireStatus(1))
+                    .contains("no controller in DATA_DIR");
+        }
+    }
+
+    /** The surviving metadata names a primary that has missed a promotion and a write. */
+    @Test
+    void acceptedLossKeepsTheWritesOfTheMostAdvancedCopy() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.builder(3).withDedicatedControllers().start()) {
+            createIndex(cluster);
+            putDocument(cluster, "old");
+            cluster.killNodes("controller-3");
+            String stalePrimary = cluster.findPrimaryNode("logs", 0);
+            cluster.killNodes(stalePrimary);
+            putDocument(cluster, "new");
+            cluster.getClient().put("/lost/_doc/1", "{}").requireSuccess();
+            cluster.killNodes("controller-1", "controller-2");
+            replaceMachines(cluster, "controller-1", "controller-2");
+            cluster.startNodes("controller-1", "controller-2", "controller-3", stalePrimary);
+
+            assertThat(acceptLoss(cluster)).contains("have seen changes that the surviving metadata");
+            assertAllCopiesHold(cluster, "new");
+            cluster.getClient().put("/next/_doc/2", "{}").requireSuccess();
+            assertThat(cluster.getClient().get("/next/_doc/1").status()).isEqualTo(404);
+            putDocument(cluster, "newest");
+            assertAllCopiesHold(cluster, "newest");
+        }
+    }
+
+    /** The survivor is current but cannot know it, because every machine was rebooted. */
+    @Test
+    void acceptedLossKeepsAllPromisesIfAllNodesFailedTogether() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            scenario.cluster.waitForGreen();
+            scenario.runWorkload(1_000);
+            for (String name : scenario.getDataNodesExcept()) {
+                scenario.isolateNode(name);
+            }
+            scenario.cutPower(scenario.getDataNodesExcept());
+            scenario.healNetwork();
+            replaceMachines(scenario.cluster, "node-1", "node-3");
+            eraseRuntimeDirectory(scenario.cluster, "node-2");
+            scenario.cluster.startNodes(scenario.getDataNodesExcept());
+
+            scenario.assertWritesRefused(FaultScenario.PROMOTION_WAIT_MILLIS);
+            acceptLoss(scenario.cluster);
+            scenario.recoverCluster();
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    private static void createIndex(TestCluster cluster) {
+        cluster.getClient()
+                .put("/logs", Map.of("settings", Map.of("number_of_shards", 1, "number_of_replicas", 2)))
+                .requireSuccess();
+        cluster.waitForGreen();
+    }
+
+    private static void putDocument(TestCluster cluster, String value) {
+        cluster.getClient().put("/logs/_doc/1", Map.of("value", value)).requireSuccess();
+    }
+
+    private static void assertAllCopiesHold(TestCluster cluster, String expectedValue) {
+        for (String name : cluster.getDataNodeNames()) {
+            JsonNode document = retryUntilSuccess(
+                    "the copy on " + name + " answers",
+                    () -> cluster.getClient(name)
+                            .get("/logs/_doc/1?preference=_only_nodes:" + name)
+                            .requireSuccess());
+            assertThat(document.at("/_source/value").asText()).isEqualTo(expectedValue);
+        }
+    }
+
+    private static void replaceMachines(TestCluster cluster, String... names) throws IOException {
+        for (String name : names) {
+            cluster.eraseDisk(name);
+            eraseRuntimeDirectory(cluster, name);
+        }
+    }
+
+    private static void eraseRuntimeDirectory(TestCluster cluster, String name) throws IOException {
+        FileUtils.deleteDirectory(
+                cluster.getNode(name).directory().resolve("runtime").toFile());
+    }
+
+    /** Runs the documented command on the controller that asks for it, and returns its explanation. */
+    private static String acceptLoss(TestCluster cluster) throws Exception {
+        String dataDirectory = retryUntilSuccess(
+                "a controller reports the loss",
+                () -> cluster.getNodes().stream()
+                        .map(LocalNode::getDataDirectory)
+                        .filter(directory -> Files.exists(directory.resolve("metadata-loss.txt")))
+                        .findAny()
+                        .orElseThrow(() -> new IllegalStateException("no node has metadata-loss.txt"))
+                        .toString());
+        String explanation = runSeqstore("recover-metadata", dataDirectory).requireStatus(1);
+        runSeqstore("recover-metadata", dataDirectory, "--accept-data-loss").requireStatus(0);
+        return explanation;
+    }
+}

@@ -20,3 +20,10 @@ node's absence stays deleted. Every earlier test had left a copy on the majority
 
 The cost: a dead node cannot be told from one that is cut off, so deleting an index whose copies are all down needs
 `accept_data_loss=true`, unlike in Elasticsearch.
+
+## Mappings and settings
+
+The same check then found the same kind of fault in mapping updates. They waited 1 s for a silent node and succeeded anyway. A
+primary without the update stamped the next write with the old mapping version, so a term or range query missed that document
+for ever. Sending the coordinator's version with each write would not help when the coordinator is stale too. The update now
+succeeds only once every primary has it.

@@ -1,17 +1,21 @@
 package io.seqstore.node.catalog;
 
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.transport.Transport;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -21,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves names to indices against current metadata, and creates missing write targets. Thread-safe. */
 public final class Catalog {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
     private final MetadataAccess metadataAccess;
     private final IndexDefinition defaults;
     private final Map<String, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
@@ -104,6 +110,35 @@ public final class Catalog {
         return acceptsDataLoss
                 ? metadataAccess.commitChanges(transaction)
                 : new DeletionFence(metadataAccess).commitChanges(transaction);
+    }
+
+    /**
+     * Blocks until the primary of each of {@code shardIds} has the local metadata. Returns false after {@code timeout},
+     * or if a started shard has no primary, because its previous one may be cut off and still accept writes.
+     */
+    public boolean waitForPrimaries(List<ShardId> shardIds, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        do {
+            ClusterMetadata metadata = metadataAccess.getMetadata();
+            Set<String> primaryNodes = new HashSet<>();
+            for (ShardId shardId : shardIds) {
+                ShardMetadata shard = metadata.findShard(shardId);
+                if (shard != null && shard.primaryTerm() > 0) {
+                    if (shard.primaryNode() == null) {
+                        return false;
+                    }
+                    primaryNodes.add(shard.primaryNode());
+                }
+            }
+            // A primary that knows of its own promotion has also fenced its predecessor.
+            if (metadataAccess
+                    .findNodesWithVersion(primaryNodes, metadata.getVersion())
+                    .equals(primaryNodes)) {
+                return true;
+            }
+            metadataAccess.waitUntil(next -> next.getVersion() > metadata.getVersion(), RETRY_INTERVAL);
+        } while (System.nanoTime() - deadlineNanos < 0);
+        return false;
     }
 
     /** Blocks until every shard of the index accepts writes and has {@code minimumCopies} started copies, or all of them. */

@@ -3,6 +3,7 @@ package io.seqstore.rest.indices;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -226,7 +227,10 @@ public final class IndexEndpoints {
         if (values.isEmpty() && removedKeys.isEmpty()) {
             throw StoreException.ofIllegalArgument("the request body has no settings to update");
         }
-        return changeIndices(request, index -> new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys));
+        // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
+        boolean isConfirmed = changeIndices(
+                request, index -> new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys));
+        return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("acknowledged", isConfirmed));
     }
 
     private RestResponse updateMappings(RestRequest request) {
@@ -235,7 +239,7 @@ public final class IndexEndpoints {
         fieldCatalogReader
                 .apply(IndexParameters.resolveIndices(catalog, request).indices())
                 .forEach((name, fields) -> dynamicFields.put(name, fields.getDynamicFields()));
-        return changeIndices(
+        boolean isConfirmed = changeIndices(
                 request,
                 index -> new MetadataChange.PutMapping(
                         index.indexId(),
@@ -246,16 +250,24 @@ public final class IndexEndpoints {
                                         update)
                                 .toJson()
                                 .toString()));
+        if (!isConfirmed) {
+            throw StoreException.ofUnavailableShard(
+                    "the mapping is stored, but not every primary has confirmed it; repeat the request before writing the new fields");
+        }
+        return RestResponse.ofAcknowledged();
     }
 
-    private RestResponse changeIndices(RestRequest request, Function<IndexMetadata, MetadataChange> change) {
-        catalog.getMetadataAccess()
-                .commitChanges(metadata ->
-                        IndexParameters.createResolver(metadata, request)
-                                .resolveIndices(request.getParameter("index"))
-                                .stream()
-                                .map(change)
-                                .toList());
-        return RestResponse.ofAcknowledged();
+    /** Commits the change, and returns whether every later write is known to follow it. */
+    private boolean changeIndices(RestRequest request, Function<IndexMetadata, MetadataChange> change) {
+        Duration timeout = IndexParameters.getTimeout(request);
+        List<ShardId> shardIds = new ArrayList<>();
+        catalog.getMetadataAccess().commitChanges(metadata -> {
+            List<IndexMetadata> indices =
+                    IndexParameters.createResolver(metadata, request).resolveIndices(request.getParameter("index"));
+            shardIds.clear();
+            indices.forEach(index -> shardIds.addAll(index.getShardIds()));
+            return indices.stream().map(change).toList();
+        });
+        return catalog.waitForPrimaries(shardIds, timeout);
     }
 }

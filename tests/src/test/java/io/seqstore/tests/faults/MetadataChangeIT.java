@@ -165,6 +165,38 @@ class MetadataChangeIT {
         }
     }
 
+    @Test
+    void acknowledgesAMappingOnlyAfterThePrimaryHasIt() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            String leader = scenario.findControllerLeader("node-1");
+            JsonClient client = scenario.cluster.getClient(leader);
+            String mapping = "{\"properties\": {\"code\": {\"type\": \"long\"}}}";
+            client.put("/mapped", "{}").requireSuccess();
+            scenario.cluster.waitForGreen();
+            for (String controller : List.of("controller-1", "controller-2", "controller-3")) {
+                scenario.blockOneWay(controller, scenario.getDataNodesExcept());
+            }
+
+            assertThat(client.put("/mapped/_mapping?timeout=1s", mapping).status())
+                    .isEqualTo(503);
+            assertThat(client.put("/mapped/_settings?timeout=1s", Map.of("index.min_in_sync_copies", 3))
+                            .requireSuccess()
+                            .path("acknowledged")
+                            .asText())
+                    .isEqualTo("false");
+
+            scenario.recoverCluster();
+            client.put("/mapped/_mapping", mapping).requireSuccess();
+            client.put("/mapped/_doc/1?refresh=true", "{\"code\": \"10\"}").requireSuccess();
+            assertThat(client.post("/mapped/_count", "{\"query\": {\"range\": {\"code\": {\"gt\": 5}}}}")
+                            .requireSuccess()
+                            .path("count")
+                            .asLong())
+                    .isOne();
+            scenario.checkPromises();
+        }
+    }
+
     /** A removed copy must release its history, also when a new copy is later assigned to the same node. */
     @Test
     void movesCopiesUnderLoadAndReleasesTheirHistory() throws Exception {

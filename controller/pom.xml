@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seqstore</groupId>
       <artifactId>seqstore-transport</artifactId>
     </dependency>
     <dependency>

@@ -84,7 +84,7 @@ final class BulkUploader {
         throwIfFailed();
     }
 
-    private void throwIfFailed() throws IOException {
+    void throwIfFailed() throws IOException {
         IOException currentFailure = failure;
         if (currentFailure != null) {
             throw currentFailure;

@@ -101,6 +101,7 @@ public final class IngestCommand implements Callable<Integer> {
                 uploader.addDocument(line);
             }
         } catch (IOException e) {
+            uploader.throwIfFailed();
             throw new IOException(
                     "cannot read " + file + ": "
                             + (e instanceof EOFException ? "the gzip stream is truncated" : e.getMessage()),

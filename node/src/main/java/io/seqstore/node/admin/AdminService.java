@@ -144,9 +144,7 @@ public final class AdminService implements AutoCloseable {
 
     private CompletableFuture<CopyCounts> maintainIndices(
             Collection<IndexMetadata> indices, CopyMaintenance.Action action) {
-        int totalCopyCount = indices.stream()
-                .mapToInt(index -> index.getShardCount() * index.settings().getCopyCount())
-                .sum();
+        int totalCopyCount = CopyCounts.countCopies(indices);
         return maintenance.maintainCopies(groupShardsByNode(indices), totalCopyCount, action);
     }
 

@@ -1,4 +1,13 @@
 package io.seqstore.node.admin;
 
+import io.seqstore.common.metadata.IndexMetadata;
+import java.util.Collection;
+
 /** The {@code _shards} object of a broadcast request. Copies that are unassigned or absent count only in {@code total}. */
-public record CopyCounts(int total, int successful, int failed) {}
+public record CopyCounts(int total, int successful, int failed) {
+    public static int countCopies(Collection<IndexMetadata> indices) {
+        return indices.stream()
+                .mapToInt(index -> index.getShardCount() * index.settings().getCopyCount())
+                .sum();
+    }
+}

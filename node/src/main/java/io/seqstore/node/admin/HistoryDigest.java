@@ -2,11 +2,10 @@ package io.seqstore.node.admin;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.seqstore.common.batch.Operation;
-import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.storage.History;
+import io.seqstore.storage.history.Compaction;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLong;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -17,12 +16,7 @@ record HistoryDigest(long operationCount, String digest) {
     static HistoryDigest computeDigest(History history, long compactedSeqNo, long checkpoint) {
         Roaring64NavigableMap obsoleteSeqNos = new Roaring64NavigableMap();
         HistoryScanner.scanOperations(history, 0, compactedSeqNo, (batch, index) -> {
-            if (batch.getPreviousSeqNo(index) != Operation.NO_SEQ_NO) {
-                obsoleteSeqNos.addLong(batch.getPreviousSeqNo(index));
-            }
-            if (batch.getType(index) == OperationType.DELETE) {
-                obsoleteSeqNos.addLong(batch.getSeqNo(index));
-            }
+            Compaction.findDroppable(batch, index, obsoleteSeqNos::addLong);
             return true;
         });
         HashStream128 hash = Hashing.xxh3_128().hashStream();

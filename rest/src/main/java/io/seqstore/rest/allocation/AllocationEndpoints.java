@@ -39,8 +39,7 @@ public final class AllocationEndpoints {
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET,POST", "/_cluster/allocation/explain")
                 .acceptParameters("include_yes_decisions")
                 .handleAsync(request -> {
-                    var body = new CommandObject(
-                            "the request body", request.parseJsonBody(), Set.of("index", "shard", "primary"));
+                    ObjectNode body = request.parseJsonBody();
                     return endpoints.renderLatest(metadata -> ExplanationRenderer.renderExplanation(metadata, body));
                 });
         router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_cluster/reroute").handleAsync(endpoints::rerouteShard);

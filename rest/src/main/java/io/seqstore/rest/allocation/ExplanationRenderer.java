@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.NodeSelector;
+import io.seqstore.search.query.JsonFields;
 import java.util.Comparator;
 import java.util.Locale;
 
@@ -18,11 +19,13 @@ import java.util.Locale;
 final class ExplanationRenderer {
     private ExplanationRenderer() {}
 
-    static ObjectNode renderExplanation(ClusterMetadata metadata, CommandObject request) {
-        ShardMetadata shard = request.json().isEmpty() ? findLeastHealthyShard(metadata) : request.getShard(metadata);
+    static ObjectNode renderExplanation(ClusterMetadata metadata, ObjectNode request) {
+        JsonFields fields = JsonFields.ofSupportedKeys("explain", request, "index", "shard", "primary");
+        ShardMetadata shard =
+                request.isEmpty() ? findLeastHealthyShard(metadata) : RerouteParser.parseShard(metadata, fields);
         ClusterHealth health = ClusterHealth.ofShard(metadata, shard);
         boolean hasPrimary = metadata.hasStartedPrimary(shard);
-        boolean describesPrimary = request.json().path("primary").asBoolean(!hasPrimary);
+        boolean describesPrimary = fields.getBoolean("primary", !hasPrimary);
         String state = "unassigned";
         if (hasPrimary && (describesPrimary || health.status() == ClusterHealth.Status.GREEN)) {
             state = "started";

@@ -2,20 +2,21 @@ package io.seqstore.rest.allocation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
-import java.util.Set;
+import io.seqstore.search.query.JsonFields;
 
 /** Parses the body of {@code _cluster/reroute}. It takes one command, so that a request succeeds or fails as a whole. */
 final class RerouteParser {
     private RerouteParser() {}
 
     static Command parseCommand(ClusterMetadata metadata, ObjectNode body) {
-        JsonNode commands = new CommandObject("the request body", body, Set.of("commands"))
-                .json()
-                .path("commands");
+        JsonNode commands =
+                JsonFields.ofSupportedKeys("reroute", body, "commands").requireNode("commands");
         if (commands.size() != 1 || commands.path(0).properties().size() != 1) {
             throw StoreException.ofIllegalArgument("[commands] must be an array of exactly one command");
         }
@@ -24,32 +25,47 @@ final class RerouteParser {
         String description = "command [" + name + "]";
         return switch (name) {
             case "move" -> {
-                var move = new CommandObject(description, arguments, Set.of("index", "shard", "from_node", "to_node"));
+                var move = JsonFields.ofSupportedKeys(name, arguments, "index", "shard", "from_node", "to_node");
                 yield new Command.MoveCopy(
-                        move.getShard(metadata).shardId(), move.getString("from_node"), move.getString("to_node"));
+                        parseShard(metadata, move).shardId(),
+                        move.requireString("from_node"),
+                        move.requireString("to_node"));
             }
             case "move_primary" -> {
-                var move = new CommandObject(description, arguments, Set.of("index", "shard", "to_node"));
-                yield new Command.MovePrimary(move.getShard(metadata).shardId(), move.getString("to_node"));
+                var move = JsonFields.ofSupportedKeys(name, arguments, "index", "shard", "to_node");
+                yield new Command.MovePrimary(parseShard(metadata, move).shardId(), move.requireString("to_node"));
             }
             case "allocate_stale_primary", "allocate_empty_primary" ->
                 parsePromotion(
                         metadata,
-                        new CommandObject(description, arguments, Set.of("index", "shard", "node", "accept_data_loss")),
+                        description,
+                        JsonFields.ofSupportedKeys(name, arguments, "index", "shard", "node", "accept_data_loss"),
                         name.equals("allocate_stale_primary"));
             default -> throw StoreException.ofIllegalArgument(description + " is not supported");
         };
     }
 
-    private static Command parsePromotion(ClusterMetadata metadata, CommandObject command, boolean expectsCopy) {
-        ShardMetadata shard = command.getShard(metadata);
-        String nodeName = command.getString("node");
-        if (!command.json().path("accept_data_loss").booleanValue()) {
-            throw StoreException.ofIllegalArgument(command.description()
-                    + " can lose acknowledged writes, and requires [accept_data_loss] to be true");
+    /** Returns the shard that the fields {@code index} and {@code shard} name. */
+    static ShardMetadata parseShard(ClusterMetadata metadata, JsonFields fields) {
+        IndexMetadata index = metadata.getIndex(fields.requireString("index"));
+        int shardNumber = fields.getInt("shard", -1, 0);
+        if (shardNumber < 0 || shardNumber >= index.getShardCount()) {
+            throw StoreException.ofIllegalArgument(
+                    "[shard] must be an integer from 0 to " + (index.getShardCount() - 1));
+        }
+        return metadata.getShard(new ShardId(index.indexId(), shardNumber));
+    }
+
+    private static Command parsePromotion(
+            ClusterMetadata metadata, String description, JsonFields command, boolean expectsCopy) {
+        ShardMetadata shard = parseShard(metadata, command);
+        String nodeName = command.requireString("node");
+        if (!command.getBoolean("accept_data_loss", false)) {
+            throw StoreException.ofIllegalArgument(
+                    description + " can lose acknowledged writes, and requires [accept_data_loss] to be true");
         } else if ((shard.findAssignedCopy(nodeName) != null) != expectsCopy) {
-            throw StoreException.ofIllegalArgument(command.description() + " does not apply: node [" + nodeName
-                    + "] has " + (expectsCopy ? "no" : "a") + " copy of " + metadata.describeShard(shard.shardId()));
+            throw StoreException.ofIllegalArgument(description + " does not apply: node [" + nodeName + "] has "
+                    + (expectsCopy ? "no" : "a") + " copy of " + metadata.describeShard(shard.shardId()));
         }
         return new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName);
     }

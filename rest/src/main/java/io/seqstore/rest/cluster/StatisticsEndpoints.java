@@ -163,9 +163,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
         Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
         List<CopyStatistics> copies =
                 node.getAdminService().getCopyStatistics(resolved.indices()).join();
-        int totalCopyCount = resolved.indices().stream()
-                .mapToInt(index -> index.getShardCount() * index.settings().getCopyCount())
-                .sum();
+        int totalCopyCount = CopyCounts.countCopies(resolved.indices());
         ObjectNode response =
                 Json.MAPPER.createObjectNode().putPOJO("_shards", new CopyCounts(totalCopyCount, copies.size(), 0));
         addTotals(response.putObject("_all"), copies, omittedSections);

@@ -67,9 +67,6 @@ public record ReplicationEndpoints(Catalog catalog, AdminService admin) {
         int size = request.parseParameter(
                 "size", 1000, Setting.ofInt("size", 0, 0, MAX_PAGE_SIZE).parser());
         long fromSeqNo = request.getLongParameter("from_seq_no", 0);
-        if (fromSeqNo < 0) {
-            throw StoreException.ofIllegalArgument("from_seq_no=" + fromSeqNo + " must not be negative");
-        }
         return admin.readOperations(
                         new ShardId(index.indexId(), shardNumber), fromSeqNo, size, request.getParameter("preference"))
                 .thenApplyAsync(

@@ -74,12 +74,17 @@ public final class Compaction {
     public static void findDroppable(Batch batch, long fromSeqNo, long toSeqNo, LongConsumer consumer) {
         int endIndex = batch.isAppendOnly() ? 0 : batch.findCeilingIndex(toSeqNo + 1);
         for (int index = batch.findCeilingIndex(fromSeqNo); index < endIndex; index++) {
-            if (batch.getPreviousSeqNo(index) >= 0) {
-                consumer.accept(batch.getPreviousSeqNo(index));
-            }
-            if (batch.getType(index) == OperationType.DELETE) {
-                consumer.accept(batch.getSeqNo(index));
-            }
+            findDroppable(batch, index, consumer);
+        }
+    }
+
+    /** Reports the version that one operation supersedes, and the operation itself if it is a delete. */
+    public static void findDroppable(Batch batch, int index, LongConsumer consumer) {
+        if (batch.getPreviousSeqNo(index) >= 0) {
+            consumer.accept(batch.getPreviousSeqNo(index));
+        }
+        if (batch.getType(index) == OperationType.DELETE) {
+            consumer.accept(batch.getSeqNo(index));
         }
     }
 

@@ -12,34 +12,39 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 
-/** The kinds of storage file. Each starts with its magic number and the format version. */
+/**
+ * The kinds of durable file. Each starts with its magic number and format version. A start reads no data file, so a new
+ * version of one also needs a new version of {@link #MANIFEST}, and a new log format one of {@link #WAL_CONTROL}.
+ */
 public enum FileFormat {
-    WAL_CONTROL("SQWC"),
-    MANIFEST("SQMF"),
-    SEGMENT("SQSG"),
-    SEGMENT_INDEX("SQSI"),
-    ID_RUN("SQID"),
-    FILE_COPY("SQFC"),
-    SNAPSHOT("SQSN"),
-    SNAPSHOT_INCREMENT("SQIN");
+    WAL_CONTROL("SQWC", 1),
+    MANIFEST("SQMF", 1),
+    SEGMENT("SQSG", 1),
+    SEGMENT_INDEX("SQSI", 1),
+    ID_RUN("SQID", 1),
+    FILE_COPY("SQFC", 1),
+    SNAPSHOT("SQSN", 1),
+    SNAPSHOT_INCREMENT("SQIN", 1),
+    CLUSTER_STATE("SCTL", 1);
 
     public static final int HEADER_BYTES = 8;
-    private static final int VERSION = 1;
 
     private final int magicNumber;
+    private final int version;
 
-    FileFormat(String magicText) {
+    FileFormat(String magicText, int version) {
+        this.version = version;
         magicNumber = LittleEndian.getInt(magicText.getBytes(UTF_8), 0);
     }
 
     public WireWriter createHeader() {
-        return new WireWriter().writeInt(magicNumber).writeInt(VERSION);
+        return new WireWriter().writeInt(magicNumber).writeInt(version);
     }
 
     public void verifyHeader(byte[] bytes, Path path) {
-        if (LittleEndian.getInt(bytes, 0) != magicNumber || LittleEndian.getInt(bytes, 4) != VERSION) {
+        if (LittleEndian.getInt(bytes, 0) != magicNumber || LittleEndian.getInt(bytes, 4) != version) {
             throw new CorruptDataException(path + " has header="
-                    + HexFormat.of().formatHex(bytes, 0, HEADER_BYTES) + ", expected " + this + " version " + VERSION);
+                    + HexFormat.of().formatHex(bytes, 0, HEADER_BYTES) + ", expected " + this + " version " + version);
         }
     }
 
@@ -71,9 +76,9 @@ public enum FileFormat {
             throw new CorruptDataException(path + " is truncated to " + bytes.length + " bytes");
         }
         Checksums.verifyCrc32c(bytes, 0, length, LittleEndian.getInt(bytes, length), path.toString());
-        int version = LittleEndian.getInt(bytes, 4);
-        if (version != VERSION) {
-            throw new IOException(path + " has formatVersion=" + version + ", this release reads " + VERSION);
+        int actualVersion = LittleEndian.getInt(bytes, 4);
+        if (actualVersion != version) {
+            throw new IOException(path + " has formatVersion=" + actualVersion + ", this release reads " + version);
         }
         verifyHeader(bytes, path);
         return new WireReader(bytes, HEADER_BYTES, length - HEADER_BYTES);

@@ -299,7 +299,7 @@ public final class ControllerClient implements AutoCloseable {
     private void sendHeartbeats() {
         Heartbeat heartbeat =
                 new Heartbeat(incarnation, stopping, durableLogPosition.getAsLong(), witnessStore.getWitness());
-        for (ControllerAddress controller : subscription.getControllers()) {
+        for (ControllerAddress controller : subscription.getReachableControllers()) {
             transport.send(controller.endpoint(), Lane.CONTROL, MessageTypes.HEARTBEAT, heartbeat.encode());
         }
     }

@@ -122,6 +122,15 @@ public final class ControllerServer implements AutoCloseable {
         raft.close();
     }
 
+    /** Lets a test delay the controller thread. */
+    void runOnControllerThread(Runnable task) {
+        executor.execute(task);
+    }
+
+    boolean isRaftLeader() {
+        return raft.getLeaderTerm() > 0;
+    }
+
     private void registerHandler(int messageType, Consumer<InboundMessage> handler) {
         transport.registerHandler(
                 messageType,
@@ -255,6 +264,7 @@ public final class ControllerServer implements AutoCloseable {
             return;
         }
         publisher.expirePolls();
+        failureDetector.removeDepartedNodes(state.metadata());
         if (leaderTerm > 0) {
             proposeCommands(failureDetector.collectLogPositions());
         }

@@ -8,9 +8,14 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.protocol.ControllerMembership;
+import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataLossReport;
+import io.seqstore.controller.server.FailureDetector;
+import io.seqstore.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,9 +25,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -249,6 +256,41 @@ class ControllerClusterTest {
                 .isInstanceOf(TimeoutException.class);
     }
 
+    /** Each follower's queue holds a tick, then the read, then the last entries of the old leader. */
+    @Test
+    void newLeaderReadsTheVersionAfterItsQueuedEntries() throws InterruptedException {
+        String leader = cluster.findLeader();
+        List<String> followers = cluster.findFollowers();
+        // The followers apply the registrations with the leader's next heartbeat.
+        Thread.sleep(500);
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        followers.forEach(name -> cluster.getServer(name).runOnControllerThread(released::join));
+        Thread.sleep(3 * FailureDetector.TICK_MILLIS);
+        List<CompletableFuture<Long>> versions = followers.stream()
+                .map(name -> cluster.getTransport(name)
+                        .request(
+                                cluster.getAddress(name).endpoint(),
+                                Lane.CONTROL,
+                                MessageTypes.READ_VERSION,
+                                new WireWriter(0),
+                                Duration.ofSeconds(60))
+                        .thenApply(WireReader::readVarLong))
+                .toList();
+        long committedVersion;
+        try {
+            committedVersion = putEntry("last", "1").getVersion();
+            cluster.killMembers(leader);
+            waitUntil(() ->
+                    followers.stream().anyMatch(name -> cluster.getServer(name).isRaftLeader()));
+        } finally {
+            released.complete(true);
+        }
+        // A controller that does not lead refuses the read.
+        assertThat(versions)
+                .map(version -> version.exceptionally(_ -> committedVersion).join())
+                .allMatch(version -> version >= committedVersion);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"log_inprogress.*", "snapshot.*"})
     void soleControllerSurvivesACorruptLogOrSnapshot(String fileNamePattern) throws IOException {
@@ -361,11 +403,14 @@ class ControllerClusterTest {
     private void awaitCaughtUp(String name) {
         Path runtimeDirectory = directory.resolve("runtime-" + name);
         Path marker = directory.resolve(name).resolve("controller/marker");
-        for (int attempt = 0; attempt < 3_000 && !(Files.exists(marker) && hasFiles(runtimeDirectory)); attempt++) {
+        waitUntil(() -> Files.exists(marker) && hasFiles(runtimeDirectory));
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        for (int attempt = 0; !condition.getAsBoolean(); attempt++) {
+            assertThat(attempt).as("polls of the condition").isLessThan(3_000);
             LockSupport.parkNanos(10_000_000);
         }
-        assertThat(marker).exists();
-        assertThat(runtimeDirectory).isNotEmptyDirectory();
     }
 
     private static boolean hasFiles(Path directory) {

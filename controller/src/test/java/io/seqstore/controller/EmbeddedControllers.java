@@ -55,6 +55,14 @@ final class EmbeddedControllers implements AutoCloseable {
         return members.get(name).client;
     }
 
+    ControllerServer getServer(String name) {
+        return members.get(name).server;
+    }
+
+    Transport getTransport(String name) {
+        return members.get(name).transport;
+    }
+
     ControllerClient getAnyClient() {
         return members.values().iterator().next().client;
     }

@@ -128,7 +128,7 @@ public final class LocalCluster {
     /** Starts those of {@code targets} that are not running, and returns when all of them listen for HTTP. */
     public void startNodes(Collection<LocalNode> targets) throws IOException, InterruptedException {
         launchNodes(targets);
-        waitForNodes(targets, "listen for HTTP", LocalCluster::acceptsConnections);
+        waitForNodes(targets, "listen for HTTP", node -> acceptsConnections(node.httpPort()));
     }
 
     /** Starts those of {@code targets} that are not running, and returns at once. */
@@ -222,10 +222,10 @@ public final class LocalCluster {
         }
     }
 
-    private static boolean acceptsConnections(LocalNode node) {
+    static boolean acceptsConnections(int port) {
         // With the node's address as its source, the probe of a closed port in the ephemeral range can connect to
         // itself.
-        try (Socket socket = new Socket(LocalNode.HOST, node.httpPort(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
+        try (Socket socket = new Socket(LocalNode.HOST, port, InetAddress.ofLiteral("127.0.0.2"), 0)) {
             return socket.isConnected();
         } catch (IOException exception) {
             return false;

@@ -32,6 +32,11 @@ public final class MetadataSubscription {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataSubscription.class);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
     private static final long RETRY_DELAY_MILLIS = 200;
+    private static final int FAST_RETRY_COUNT = 50;
+
+    /** Half the minimum {@code cluster.node_timeout}, so that a returning controller does not find this node silent. */
+    private static final long SLOW_RETRY_DELAY_MILLIS = 500;
+
     private static final long REFUSAL_DELAY_MILLIS = 2_000;
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -43,6 +48,7 @@ public final class MetadataSubscription {
     private final List<BiConsumer<ClusterMetadata, MetadataDelta>> listeners = new ArrayList<>();
     private final Set<Runnable> waiters = ConcurrentHashMap.newKeySet();
     private final Set<ControllerAddress> polledControllers = new HashSet<>();
+    private final Set<ControllerAddress> unreachableControllers = ConcurrentHashMap.newKeySet();
     private volatile List<ControllerAddress> controllers;
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private long nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS / 5;
@@ -68,8 +74,11 @@ public final class MetadataSubscription {
         return metadata;
     }
 
-    public List<ControllerAddress> getControllers() {
-        return controllers;
+    /** Omits the controllers that wait for the retry of a poll, so that only the polls try to reconnect. */
+    public List<ControllerAddress> getReachableControllers() {
+        return controllers.stream()
+                .filter(controller -> !unreachableControllers.contains(controller))
+                .toList();
     }
 
     public void addListener(BiConsumer<ClusterMetadata, MetadataDelta> listener) {
@@ -100,10 +109,11 @@ public final class MetadataSubscription {
         }
         configuredControllers.forEach(controller -> byName.put(controller.name(), controller));
         controllers = List.copyOf(byName.values());
-        controllers.stream().filter(polledControllers::add).forEach(this::sendPoll);
+        controllers.stream().filter(polledControllers::add).forEach(controller -> sendPoll(controller, 0));
     }
 
-    private void sendPoll(ControllerAddress controller) {
+    private void sendPoll(ControllerAddress controller, long failureCount) {
+        unreachableControllers.remove(controller);
         if (!controllers.contains(controller)) {
             polledControllers.remove(controller);
             return;
@@ -116,24 +126,28 @@ public final class MetadataSubscription {
                 .whenCompleteAsync(
                         (ignored, failure) -> {
                             if (failure == null) {
-                                sendPoll(controller);
+                                sendPoll(controller, 0);
                             } else {
-                                retryPoll(controller, StoreException.from(failure));
+                                retryPoll(controller, failureCount + 1, StoreException.from(failure));
                             }
                         },
                         executor);
     }
 
-    private void retryPoll(ControllerAddress controller, StoreException failure) {
+    private void retryPoll(ControllerAddress controller, long failureCount, StoreException failure) {
         boolean unreachable = failure.getStatus() == 503;
         if ((!unreachable || metadata.getVersion() == 0) && System.nanoTime() - nextWarningNanos >= 0) {
             nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
             LOG.warn("no metadata from controller [{}]: {}", controller, failure.getReason());
         }
-        executor.schedule(
-                () -> sendPoll(controller),
-                unreachable ? RETRY_DELAY_MILLIS : REFUSAL_DELAY_MILLIS,
-                TimeUnit.MILLISECONDS);
+        long delayMillis = REFUSAL_DELAY_MILLIS;
+        if (unreachable && failureCount <= FAST_RETRY_COUNT) {
+            delayMillis = RETRY_DELAY_MILLIS;
+        } else if (unreachable) {
+            unreachableControllers.add(controller);
+            delayMillis = SLOW_RETRY_DELAY_MILLIS;
+        }
+        executor.schedule(() -> sendPoll(controller, failureCount), delayMillis, TimeUnit.MILLISECONDS);
     }
 
     private void handleResponse(ControllerAddress controller, WireReader response) {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class MetadataRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataRecovery.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
-    private static final long BLOCKED_ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long REPLAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final RaftOptions options;
     private final Transport transport;
@@ -84,7 +84,7 @@ final class MetadataRecovery {
             return;
         }
         // These precede the statuses, so the most advanced log contains them unless entries were lost.
-        Map<String, ClusterWitness> witnesses = unmatchedWitnesses.getWitnessesByNode();
+        Map<String, ClusterWitness> witnesses = unmatchedWitnesses.findOverdueWitnesses();
         boolean healthy = member.getInfo().getLeaderId() != null && witnesses.isEmpty();
         Map<String, VoterStatus> statuses = healthy ? Map.of() : fetchStatuses(member);
         boolean majorityReplaced = RejoinGate.isMajorityReplaced(
@@ -97,12 +97,14 @@ final class MetadataRecovery {
         }
         AppliedState state = member.replayLog(member.getLastEntry().getIndex());
         List<String> problems = findProblems(state, statuses, witnesses);
+        if (state.metadata().getVersion() > 0) {
+            nextRoundNanos = System.nanoTime() + REPLAY_INTERVAL_NANOS;
+        }
         if (problems.isEmpty()) {
             sendApprovals(member, statuses, null);
             withdrawReport();
             return;
         }
-        nextRoundNanos = System.nanoTime() + BLOCKED_ROUND_INTERVAL_NANOS;
         if (!previousRoundBlocked) {
             // Just after an approval, the nodes can overtake the replayed log while the directories still count as
             // replaced.

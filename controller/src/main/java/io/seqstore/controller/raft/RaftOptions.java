@@ -44,7 +44,8 @@ public record RaftOptions(
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ofMillis(800L * electionTimeoutMultiplier));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, ofMillis(50));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, ofMillis(initialVoters.size() == 1 ? 60 : 300));
-        RaftServerConfigKeys.Rpc.setSleepTime(properties, ofMillis(50));
+        // The leader reconnects to a follower at this interval, which must be well below the election timeout.
+        RaftServerConfigKeys.Rpc.setSleepTime(properties, ofMillis(200));
         RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(8_000));
         // By default, a deposed leader abstains for 10 s and a process that was paused for 60 s closes its server.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, ofMillis(1_000));

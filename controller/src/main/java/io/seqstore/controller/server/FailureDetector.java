@@ -90,10 +90,18 @@ public final class FailureDetector {
                 state = observation.heartbeat.stopping() ? NodeState.STOPPING : NodeState.LIVE;
             }
             if (state != node.state()) {
-                commands.add(new Command.SetNodeState(node.name(), observation.incarnation, state));
+                commands.add(new Command.SetNodeState(node.name(), node.incarnation(), state));
             }
         }
         return commands;
+    }
+
+    /** Forgets the nodes that are not in {@code metadata} and no longer send heartbeats. */
+    public void removeDepartedNodes(ClusterMetadata metadata) {
+        observations
+                .entrySet()
+                .removeIf(entry -> metadata.findNode(entry.getKey()) == null
+                        && nowMillis - entry.getValue().heardAtMillis > timeoutMillis);
     }
 
     /** Returns a command for each log position that has advanced since the last call. */

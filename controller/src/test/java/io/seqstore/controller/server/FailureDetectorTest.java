@@ -46,6 +46,21 @@ class FailureDetectorTest {
         assertThat(advanceTime(100, "a")).containsExactly("b", "c");
     }
 
+    @Test
+    void forgetsARemovedNode() {
+        detector.recordHeartbeat("c", new Heartbeat(3, false, 7, ClusterWitness.NONE));
+        advanceTime(1_600, "a", "b");
+        state.applyCommands(1, List.of(new Command.RemoveNode("c")));
+        detector.removeDepartedNodes(state.getMetadata());
+        assertThat(detector.collectLogPositions()).isEmpty();
+    }
+
+    @Test
+    void nodeWhoseRegistrationWasLostBecomesAbsent() {
+        detector.recordHeartbeat("c", new Heartbeat(99, false, 0, ClusterWitness.NONE));
+        assertThat(advanceTime(1_600, "a", "b")).containsExactly("c");
+    }
+
     /** Sends heartbeats from {@code senders} at every tick, and returns the absent nodes. */
     private List<String> advanceTime(long millis, String... senders) {
         for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += FailureDetector.TICK_MILLIS) {

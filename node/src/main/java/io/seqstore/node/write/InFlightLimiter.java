@@ -1,5 +1,6 @@
 package io.seqstore.node.write;
 
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -22,10 +23,24 @@ final class InFlightLimiter {
 
     private long totalBytes;
 
-    private record WaitingWrite(long byteCount, Runnable start) {}
+    /** One of {@link #start} and {@link #reject} is called once. Neither may call back into the limiter. */
+    interface Write {
+        ShardId getShardId();
+
+        long getInFlightBytes();
+
+        /** Returns whether the write precedes the waiting writes of its shard, and has no deadline. */
+        boolean hasPriority();
+
+        long getDeadlineMillis();
+
+        void start();
+
+        void reject();
+    }
 
     private static final class ShardState {
-        final Queue<WaitingWrite> waitingWrites = new ArrayDeque<>(0);
+        final Deque<Write> waitingWrites = new ArrayDeque<>(0);
         long inFlightBytes;
     }
 
@@ -35,10 +50,9 @@ final class InFlightLimiter {
         this.reservedShardBytes = reservedShardBytes;
     }
 
-    /** Runs {@code start} now or during a later {@link #releaseBytes}. It must not call back into this limiter. */
-    void acquireBytes(ShardId shardId, long byteCount, Runnable start) {
-        ShardState shard = activeShards.computeIfAbsent(shardId, key -> new ShardState());
-        WaitingWrite write = new WaitingWrite(byteCount, start);
+    /** Starts {@code write} now or during a later {@link #releaseBytes}, unless it expires first. */
+    void submitWrite(Write write) {
+        ShardState shard = activeShards.computeIfAbsent(write.getShardId(), key -> new ShardState());
         if (shard.waitingWrites.isEmpty() && hasCapacity(shard)) {
             startWrite(shard, write);
             return;
@@ -46,7 +60,24 @@ final class InFlightLimiter {
         if (shard.waitingWrites.isEmpty()) {
             waitingShards.add(shard);
         }
-        shard.waitingWrites.add(write);
+        if (write.hasPriority()) {
+            shard.waitingWrites.addFirst(write);
+        } else {
+            shard.waitingWrites.addLast(write);
+        }
+    }
+
+    void rejectExpiredWrites(long nowMillis) {
+        waitingShards.removeIf(shard -> {
+            shard.waitingWrites.removeIf(write -> {
+                boolean expired = !write.hasPriority() && nowMillis >= write.getDeadlineMillis();
+                if (expired) {
+                    write.reject();
+                }
+                return expired;
+            });
+            return shard.waitingWrites.isEmpty();
+        });
     }
 
     void releaseBytes(ShardId shardId, long byteCount) {
@@ -75,9 +106,9 @@ final class InFlightLimiter {
         return totalBytes < maxTotalBytes || shard.inFlightBytes < reservedShardBytes;
     }
 
-    private void startWrite(ShardState shard, WaitingWrite write) {
-        shard.inFlightBytes += write.byteCount;
-        totalBytes += write.byteCount;
-        write.start.run();
+    private void startWrite(ShardState shard, Write write) {
+        shard.inFlightBytes += write.getInFlightBytes();
+        totalBytes += write.getInFlightBytes();
+        write.start();
     }
 }

@@ -29,20 +29,23 @@ final class PrimaryClient {
         peers.getTransport().registerHandler(MessageTypes.WRITE, this::handleAttempt);
     }
 
-    /** {@code onResult} runs once, on any thread. */
+    /** {@code onResult} runs once, on any thread. {@code remainingMillis} is what is left of the client's timeout. */
     void sendAttempt(
             String nodeName,
             ShardId shardId,
             WriteRequest request,
             WriteAttempt attempt,
+            long remainingMillis,
             Consumer<AttemptResult> onResult) {
+        long timeoutMillis = Math.clamp(remainingMillis, 0, ATTEMPT_TIMEOUT.toMillis());
         if (nodeName.equals(peers.getLocalNodeName())) {
-            admission.submitAttempt(shardId, request, attempt, onResult);
+            admission.submitAttempt(shardId, request, attempt, timeoutMillis, onResult);
             return;
         }
         WireWriter payload = new WireWriter().writeShardId(shardId);
         request.writeTo(payload);
         attempt.writeTo(payload);
+        payload.writeVarLong(timeoutMillis);
         peers.sendRequest(nodeName, Lane.DATA, MessageTypes.WRITE, payload, ATTEMPT_TIMEOUT)
                 .thenApply(AttemptResult::readFrom)
                 .exceptionally(PrimaryClient::classifyFailure)
@@ -59,7 +62,7 @@ final class PrimaryClient {
     private void handleAttempt(InboundMessage message) {
         WireReader reader = message.getPayload();
         admission.submitAttempt(
-                reader.readShardId(), WriteRequest.readFrom(reader), WriteAttempt.readFrom(reader), result -> {
+                reader.readShardId(), WriteRequest.readFrom(reader), WriteAttempt.readFrom(reader), reader.readVarLong(), result -> {
                     WireWriter response = new WireWriter();
                     result.writeTo(response);
                     message.respond(response);

@@ -48,6 +48,7 @@ final class ShardRequestRunner {
         private final ShardLoad load;
         private final WriteRequest request;
         private final Consumer<ShardResponse> onResponse;
+        private final long deadlineMillis;
         private final WriteRetry retry;
 
         PendingRequest(
@@ -60,6 +61,7 @@ final class ShardRequestRunner {
             this.load = load;
             this.request = request;
             this.onResponse = onResponse;
+            this.deadlineMillis = deadlineMillis;
             retry = new WriteRetry(shardId, deadlineMillis, this);
         }
 
@@ -79,6 +81,7 @@ final class ShardRequestRunner {
                     shardId,
                     request,
                     attempt,
+                    deadlineMillis - ShardLoop.getMonotonicMillis(),
                     result -> loop.execute(() -> {
                         retry.onResult(attempt, result, ShardLoop.getMonotonicMillis());
                         advanceRetry();

@@ -27,9 +27,6 @@ final class WriteAdmission {
     /** The delay at a full indexing backlog. It grows with the square of the backlog above the delay threshold. */
     private static final long MAX_DELAY_MILLIS = 400;
 
-    /** An attempt that finds the backlog full after this many delays is refused. */
-    private static final int MAX_DELAY_COUNT = 12;
-
     /** About 24,000 log documents per loop. See journal/042-overload.md. */
     private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
 
@@ -45,80 +42,27 @@ final class WriteAdmission {
     WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
         this.loops = loops;
         limitersByLoop = loops.getLoops().stream()
-                .map(loop -> new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES))
+                .map(WriteAdmission::createLimiter)
                 .toList();
         this.pressure = pressure;
         this.metrics = metrics;
         this.maxAdmittedBytes = maxAdmittedBytes;
     }
 
-    /** Any thread may call this. {@code onResult} runs once, inside this call or on the shard's loop. */
-    void submitAttempt(ShardId shardId, WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> onResult) {
-        long byteCount = estimateBytes(request);
-        // One request may exceed the limit, so that every request that HTTP accepts can succeed.
-        long previousBytes = admittedBytes.getAndAdd(byteCount);
-        Consumer<AttemptResult> releaseAndReply = result -> {
-            admittedBytes.addAndGet(-byteCount);
-            onResult.accept(result);
-        };
-        if (previousBytes >= maxAdmittedBytes) {
-            releaseAndReply.accept(rejectAttempt(
-                    WriteMetrics.Rejection.MEMORY,
-                    StoreException.ofOverload("the primary of shard " + shardId + " has pending_bytes=" + previousBytes
-                            + ", above the limit of " + maxAdmittedBytes + "; retry later")));
-        } else {
-            loops.getLoop(shardId).execute(() -> startAttempt(shardId, request, attempt, releaseAndReply, 0));
-        }
+    /**
+     * Any thread may call this. {@code onResult} runs once, inside this call or on the shard's loop.
+     *
+     * @param timeoutMillis how long the coordinator waits for the answer. An attempt that is not admitted in half of that
+     *     time gets status 429, so that a queue never turns into an unknown outcome.
+     */
+    void submitAttempt(ShardId shardId, WriteRequest request, WriteAttempt attempt, long timeoutMillis, Consumer<AttemptResult> onResult) {
+        new PendingAttempt(shardId, request, attempt, timeoutMillis / 2, onResult).reserveMemory();
     }
 
-    private void startAttempt(
-            ShardId shardId,
-            WriteRequest request,
-            WriteAttempt attempt,
-            Consumer<AttemptResult> onResult,
-            int delayCount) {
-        ShardLoop loop = loops.getLoop(shardId);
-        NodePressure shardPressure = pressure.getShardPressure(shardId);
-        int backlogPercent = shardPressure.backlogPercent();
-        long delayMillis = delayCount == 0 || backlogPercent >= 100 ? computeDelayMillis(backlogPercent) : 0;
-        if (shardPressure.floodStageReason() != null) {
-            onResult.accept(rejectAttempt(
-                    WriteMetrics.Rejection.FLOOD_STAGE,
-                    new StoreException(429, "cluster_block_exception", shardPressure.floodStageReason())));
-        } else if (delayMillis == 0) {
-            InFlightLimiter limiter = limitersByLoop.get(loops.getLoopIndex(shardId));
-            long byteCount = estimateBytes(request) + countUpdates(request) * ItemGroup.UPDATE_WEIGHT_BYTES;
-            limiter.acquireBytes(
-                    shardId,
-                    byteCount,
-                    () -> executeAttempt(loop, shardId, request, attempt, result -> {
-                        loop.execute(() -> limiter.releaseBytes(shardId, byteCount));
-                        onResult.accept(result);
-                    }));
-        } else if (delayCount < MAX_DELAY_COUNT) {
-            loop.scheduleTask(() -> startAttempt(shardId, request, attempt, onResult, delayCount + 1), delayMillis);
-        } else {
-            onResult.accept(rejectAttempt(
-                    WriteMetrics.Rejection.INDEXING_BACKLOG,
-                    StoreException.ofOverload("a node of shard " + shardId + " has an indexing backlog of "
-                            + backlogPercent + "% of its limit; retry later")));
-        }
-    }
-
-    private static void executeAttempt(
-            ShardLoop loop,
-            ShardId shardId,
-            WriteRequest request,
-            WriteAttempt attempt,
-            Consumer<AttemptResult> onResult) {
-        ShardHost host;
-        try {
-            host = loop.getHost();
-        } catch (StoreException e) {
-            onResult.accept(new AttemptResult.Rejected(e));
-            return;
-        }
-        host.write(shardId, request, attempt, onResult);
+    private static InFlightLimiter createLimiter(ShardLoop loop) {
+        InFlightLimiter limiter = new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES);
+        loop.addPoller(() -> limiter.rejectExpiredWrites(ShardLoop.getMonotonicMillis()));
+        return limiter;
     }
 
     static long estimateBytes(WriteRequest request) {
@@ -152,8 +96,115 @@ final class WriteAdmission {
         return (long) (MAX_DELAY_MILLIS * excess * excess);
     }
 
-    private AttemptResult rejectAttempt(WriteMetrics.Rejection rejection, StoreException cause) {
-        metrics.recordRejection(rejection);
-        return new AttemptResult.Rejected(cause);
+    private final class PendingAttempt implements InFlightLimiter.Write {
+        private final ShardId shardId;
+        private final WriteRequest request;
+        private final WriteAttempt attempt;
+        private final long maxWaitMillis;
+        private final Consumer<AttemptResult> onResult;
+        private final ShardLoop loop;
+        private final InFlightLimiter limiter;
+        private final long memoryBytes;
+        private final long inFlightBytes;
+        private final long arrivalMillis = ShardLoop.getMonotonicMillis();
+        private boolean delayed;
+
+        PendingAttempt(ShardId shardId, WriteRequest request, WriteAttempt attempt, long maxWaitMillis, Consumer<AttemptResult> onResult) {
+            this.shardId = shardId;
+            this.request = request;
+            this.attempt = attempt;
+            this.maxWaitMillis = maxWaitMillis;
+            this.onResult = onResult;
+            loop = loops.getLoop(shardId);
+            limiter = limitersByLoop.get(loops.getLoopIndex(shardId));
+            memoryBytes = estimateBytes(request);
+            inFlightBytes = memoryBytes + countUpdates(request) * ItemGroup.UPDATE_WEIGHT_BYTES;
+        }
+
+        void reserveMemory() {
+            // One request may exceed the limit, so that every request that HTTP accepts can succeed.
+            long previousBytes = admittedBytes.getAndAdd(memoryBytes);
+            if (previousBytes < maxAdmittedBytes + (hasPriority() ? maxAdmittedBytes / 4 : 0)) {
+                loop.execute(this::checkPressure);
+            } else {
+                rejectAttempt(WriteMetrics.Rejection.MEMORY,
+                        StoreException.ofOverload("the primary of shard " + shardId + " has pending_bytes=" + previousBytes
+                                + ", above the limit of " + maxAdmittedBytes + "; retry later"));
+            }
+        }
+
+        private void checkPressure() {
+            NodePressure shardPressure = pressure.getShardPressure(shardId);
+            int backlogPercent = shardPressure.backlogPercent();
+            long delayMillis = hasPriority() || (delayed && backlogPercent < 100) ? 0 : computeDelayMillis(backlogPercent);
+            if (shardPressure.floodStageReason() != null) {
+                rejectAttempt(WriteMetrics.Rejection.FLOOD_STAGE,
+                        new StoreException(429, "cluster_block_exception", shardPressure.floodStageReason()));
+            } else if (delayMillis == 0) {
+                limiter.submitWrite(this);
+            } else if (ShardLoop.getMonotonicMillis() + delayMillis < getDeadlineMillis()) {
+                delayed = true;
+                loop.scheduleTask(this::checkPressure, delayMillis);
+            } else {
+                rejectAttempt(WriteMetrics.Rejection.INDEXING_BACKLOG,
+                        StoreException.ofOverload("a node of shard " + shardId + " has an indexing backlog of "
+                                + backlogPercent + "% of its limit; retry later"));
+            }
+        }
+
+        @Override
+        public ShardId getShardId() {
+            return shardId;
+        }
+
+        @Override
+        public long getInFlightBytes() {
+            return inFlightBytes;
+        }
+
+        /** A request that may have taken effect can no longer be refused, so it must not lose against new ones. */
+        @Override
+        public boolean hasPriority() {
+            return attempt.followsUncertainAttempt();
+        }
+
+        @Override
+        public long getDeadlineMillis() {
+            return arrivalMillis + maxWaitMillis;
+        }
+
+        @Override
+        public void start() {
+            ShardHost host;
+            try {
+                host = loop.getHost();
+            } catch (StoreException e) {
+                completeExecution(new AttemptResult.Rejected(e));
+                return;
+            }
+            host.write(shardId, request, attempt, this::completeExecution);
+        }
+
+        @Override
+        public void reject() {
+            rejectAttempt(WriteMetrics.Rejection.QUEUE_TIMEOUT,
+                    StoreException.ofOverload("the primary of shard " + shardId + " could not start the write within "
+                            + maxWaitMillis + " ms; retry later"));
+        }
+
+        private void completeExecution(AttemptResult result) {
+            loop.execute(() -> limiter.releaseBytes(shardId, inFlightBytes));
+            sendResult(result);
+        }
+
+        private void rejectAttempt(WriteMetrics.Rejection rejection, StoreException cause) {
+            metrics.recordRejection(rejection);
+            sendResult(new AttemptResult.Rejected(cause));
+        }
+
+        private void sendResult(AttemptResult result) {
+            admittedBytes.addAndGet(-memoryBytes);
+            onResult.accept(result);
+        }
     }
 }

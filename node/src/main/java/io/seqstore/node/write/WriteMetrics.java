@@ -14,6 +14,7 @@ final class WriteMetrics {
     /** Why a primary refused a shard request. */
     enum Rejection {
         MEMORY,
+        QUEUE_TIMEOUT,
         INDEXING_BACKLOG,
         FLOOD_STAGE
     }

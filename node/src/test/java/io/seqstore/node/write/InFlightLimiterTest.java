@@ -14,6 +14,7 @@ class InFlightLimiterTest {
 
     private final InFlightLimiter limiter = new InFlightLimiter(40, 10);
     private final List<String> startedWrites = new ArrayList<>();
+    private final List<String> rejectedWrites = new ArrayList<>();
 
     @Test
     void stalledShardDoesNotStopAnother() {
@@ -37,8 +38,50 @@ class InFlightLimiterTest {
         assertThat(startedWrites).containsExactly("a4", "b1", "a5", "b2");
     }
 
+    @Test
+    void rejectsWaitingWritesAtTheirDeadlineUnlessTheyHavePriority() {
+        submitWrites(FIRST_SHARD, "a", 7);
+        limiter.submitWrite(new RecordedWrite(FIRST_SHARD, "retry", true, 0, startedWrites, rejectedWrites));
+        limiter.rejectExpiredWrites(5);
+        for (int releaseCount = 0; releaseCount < 6; releaseCount++) {
+            limiter.releaseBytes(FIRST_SHARD, 10);
+        }
+
+        assertThat(rejectedWrites).containsExactly("a4", "a5");
+        assertThat(startedWrites).containsExactly("a0", "a1", "a2", "a3", "retry", "a6");
+    }
+
+    /** The deadline of each write is its index. */
     private void submitWrites(ShardId shardId, String prefix, int writeCount) {
         IntStream.range(0, writeCount)
-                .forEach(index -> limiter.acquireBytes(shardId, 10, () -> startedWrites.add(prefix + index)));
+                .forEach(index -> limiter.submitWrite(new RecordedWrite(shardId, prefix + index, false, index, startedWrites, rejectedWrites)));
+    }
+
+    private record RecordedWrite(ShardId shardId, String name, boolean hasPriority, long deadlineMillis, List<String> startedWrites, List<String> rejectedWrites)
+            implements InFlightLimiter.Write {
+        @Override
+        public ShardId getShardId() {
+            return shardId;
+        }
+
+        @Override
+        public long getInFlightBytes() {
+            return 10;
+        }
+
+        @Override
+        public long getDeadlineMillis() {
+            return deadlineMillis;
+        }
+
+        @Override
+        public void start() {
+            startedWrites.add(name);
+        }
+
+        @Override
+        public void reject() {
+            rejectedWrites.add(name);
+        }
     }
 }

@@ -36,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -79,6 +80,7 @@ public final class ControllerClient implements AutoCloseable {
     private final VersionReader versionReader;
     private volatile LongSupplier durableLogPosition = () -> 0;
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
+    private volatile Supplier<Set<String>> impairedPeers = Set::of;
     private volatile long incarnation;
     private volatile boolean stopping;
 
@@ -179,6 +181,11 @@ public final class ControllerClient implements AutoCloseable {
     /** Supplies the cumulative operation count of each local primary, for balancing. It may block briefly. */
     public void setWriteCounters(Supplier<Map<ShardId, Long>> counters) {
         writeCounters = counters;
+    }
+
+    /** Supplies the nodes to which this node's links are slow or broken, for allocation. */
+    public void setImpairedPeers(Supplier<Set<String>> nodeNames) {
+        impairedPeers = nodeNames;
     }
 
     /** Returns the first metadata that satisfies {@code condition}, or fails with {@link TimeoutException}. */
@@ -312,7 +319,9 @@ public final class ControllerClient implements AutoCloseable {
                         leader.endpoint(),
                         Lane.CONTROL,
                         MessageTypes.REPORT_USAGE,
-                        usageSampler.sampleUsage(writeCounters.get()).encode());
+                        usageSampler
+                                .sampleUsage(writeCounters.get(), impairedPeers.get())
+                                .encode());
             }
         } catch (IOException e) {
             LOG.warn("cannot access the data directory: {}", e.toString());

@@ -16,6 +16,7 @@ import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
+import io.seqstore.replication.port.PeerConditions;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.replication.primary.PrimaryRole;
 import io.seqstore.replication.retry.AttemptResult;
@@ -114,6 +115,15 @@ public final class ShardHost {
     /** Reports how long one group commit of the node's WAL waited for the disk. */
     public void onLogSynced(long durationMillis) {
         context.getSlowDiskDetector().recordLocalSync(durationMillis, context.getNowMillis());
+    }
+
+    public void setPeerConditions(PeerConditions conditions) {
+        context.setPeerConditions(conditions);
+    }
+
+    /** Returns the nodes with a copy that lagged or did not answer since the last call. The driver measures their links. */
+    public Set<String> drainLaggingNodes() {
+        return context.drainLaggingNodes();
     }
 
     /** Fails every copy, until the process restarts, after a failed write or fsync of the WAL. */

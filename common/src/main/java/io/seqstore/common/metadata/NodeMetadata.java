@@ -12,6 +12,7 @@ import io.seqstore.common.wire.WireWriter;
  *     an earlier incarnation is never promoted.
  * @param stateSinceMillis controller time at which {@code state} or {@code incarnation} last changed
  * @param draining an operator asked for all copies to be moved off this node
+ * @param linksImpaired the node reaches the controllers, but its links to replication peers are slow or broken
  */
 public record NodeMetadata(
         NodeDescriptor descriptor,
@@ -20,7 +21,11 @@ public record NodeMetadata(
         NodeState state,
         long stateSinceMillis,
         boolean draining,
-        DiskState diskState) {
+        DiskState diskState,
+        boolean linksImpaired) {
+    private static final int DRAINING_FLAG = 1;
+    private static final int LINKS_IMPAIRED_FLAG = 2;
+
     public String name() {
         return descriptor.name();
     }
@@ -44,33 +49,75 @@ public record NodeMetadata(
 
     public NodeMetadata withState(NodeState newState, long nowMillis) {
         return new NodeMetadata(
-                descriptor, incarnation, oldestTrustedIncarnation, newState, nowMillis, draining, diskState);
+                descriptor,
+                incarnation,
+                oldestTrustedIncarnation,
+                newState,
+                nowMillis,
+                draining,
+                diskState,
+                linksImpaired);
     }
 
     public NodeMetadata withDraining(boolean newDraining) {
         return new NodeMetadata(
-                descriptor, incarnation, oldestTrustedIncarnation, state, stateSinceMillis, newDraining, diskState);
+                descriptor,
+                incarnation,
+                oldestTrustedIncarnation,
+                state,
+                stateSinceMillis,
+                newDraining,
+                diskState,
+                linksImpaired);
     }
 
     public NodeMetadata withDiskState(DiskState newDiskState) {
         return new NodeMetadata(
-                descriptor, incarnation, oldestTrustedIncarnation, state, stateSinceMillis, draining, newDiskState);
+                descriptor,
+                incarnation,
+                oldestTrustedIncarnation,
+                state,
+                stateSinceMillis,
+                draining,
+                newDiskState,
+                linksImpaired);
+    }
+
+    public NodeMetadata withLinksImpaired(boolean newLinksImpaired) {
+        return new NodeMetadata(
+                descriptor,
+                incarnation,
+                oldestTrustedIncarnation,
+                state,
+                stateSinceMillis,
+                draining,
+                diskState,
+                newLinksImpaired);
     }
 
     public static NodeMetadata readFrom(WireReader reader) {
+        NodeDescriptor descriptor = NodeDescriptor.readFrom(reader);
+        long incarnation = reader.readVarLong();
+        long oldestTrustedIncarnation = reader.readVarLong();
+        NodeState state = reader.readEnum(NodeState.values());
+        long stateSinceMillis = reader.readVarLong();
+        int flags = reader.readByte();
         return new NodeMetadata(
-                NodeDescriptor.readFrom(reader),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readEnum(NodeState.values()),
-                reader.readVarLong(),
-                reader.readBoolean(),
-                reader.readEnum(DiskState.values()));
+                descriptor,
+                incarnation,
+                oldestTrustedIncarnation,
+                state,
+                stateSinceMillis,
+                (flags & DRAINING_FLAG) != 0,
+                reader.readEnum(DiskState.values()),
+                (flags & LINKS_IMPAIRED_FLAG) != 0);
     }
 
     public void writeTo(WireWriter writer) {
         descriptor.writeTo(writer);
         writer.writeVarLong(incarnation).writeVarLong(oldestTrustedIncarnation).writeEnum(state);
-        writer.writeVarLong(stateSinceMillis).writeBoolean(draining).writeEnum(diskState);
+        writer.writeVarLong(stateSinceMillis)
+                .writeByte((draining ? DRAINING_FLAG : 0) | (linksImpaired ? LINKS_IMPAIRED_FLAG : 0))
+                .writeEnum(diskState);
     }
 }

@@ -47,7 +47,7 @@ public final class AllocationExplainer {
             return copy.retiring() ? "in sync, and being retired" : "in sync";
         }
         String nodeState = node.isReachable()
-                ? ""
+                ? (node.linksImpaired() ? "; the node's links to its peers are slow or broken" : "")
                 : "; the node has been absent since " + Instant.ofEpochMilli(node.stateSinceMillis());
         if (copy.failed()) {
             return "the copy is missing, corrupt or on a failed disk" + nodeState;

@@ -68,6 +68,8 @@ public final class NodeSelector {
             return "the node is not live";
         } else if (node.draining()) {
             return "the node is draining";
+        } else if (node.linksImpaired()) {
+            return "the node's links to its peers are slow or broken";
         } else if (shard.primaryTerm() > 0 && node.diskState() == DiskState.ABOVE_HIGH_WATERMARK) {
             return "the node's disk is above the high watermark";
         }

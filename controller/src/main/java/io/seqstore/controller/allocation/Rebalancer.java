@@ -97,7 +97,7 @@ public final class Rebalancer {
                 .allMatch(node -> isStable.test(node)
                         && (node.isLive() || placement.getShardIds(node.name()).isEmpty()))) {
             var copyLoads = nodes.stream()
-                    .filter(node -> node.isLive() && !node.draining())
+                    .filter(node -> node.isLive() && !node.draining() && !node.linksImpaired())
                     .mapToDouble(node -> getLoad(node.name()).copyLoad)
                     .summaryStatistics();
             Set<String> racks = nodes.stream().map(NodeMetadata::rack).collect(Collectors.toSet());
@@ -180,7 +180,7 @@ public final class Rebalancer {
             double weight = computeWeight(shard);
             shard.inSyncCopies().stream()
                     .map(copy -> metadata.getNode(copy.nodeName()))
-                    .filter(node -> node.isLive() && !node.draining() && isStable.test(node))
+                    .filter(node -> node.isLive() && !node.draining() && !node.linksImpaired() && isStable.test(node))
                     .map(NodeMetadata::name)
                     .filter(target -> getLoad(target).handoffCount < MAX_HANDOFFS_PER_TARGET)
                     .min(Comparator.comparingDouble(target -> getLoad(target).primaryLoad))

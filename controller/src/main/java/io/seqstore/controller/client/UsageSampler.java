@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Derives a node's {@link NodeUsage} from its disk and from cumulative write counters. Not thread-safe. */
 public final class UsageSampler {
@@ -18,7 +19,7 @@ public final class UsageSampler {
         this.dataDirectory = dataDirectory;
     }
 
-    public NodeUsage sampleUsage(Map<ShardId, Long> writeCounts) throws IOException {
+    public NodeUsage sampleUsage(Map<ShardId, Long> writeCounts, Set<String> impairedPeers) throws IOException {
         long nowNanos = System.nanoTime();
         double elapsedSeconds = (nowNanos - previousNanos) / 1e9;
         Map<ShardId, Double> writeRates = new HashMap<>();
@@ -33,6 +34,8 @@ public final class UsageSampler {
         previousNanos = nowNanos;
         var fileStore = Files.getFileStore(dataDirectory);
         return new NodeUsage(
-                1 - (double) fileStore.getUsableSpace() / Math.max(1, fileStore.getTotalSpace()), writeRates);
+                1 - (double) fileStore.getUsableSpace() / Math.max(1, fileStore.getTotalSpace()),
+                writeRates,
+                impairedPeers);
     }
 }

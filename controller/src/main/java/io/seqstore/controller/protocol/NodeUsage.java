@@ -5,25 +5,27 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A node's periodic input to rebalancing. The leader keeps it in memory only.
  *
  * @param writeRates operations per second of each shard whose primary is on the node and is not idle
+ * @param impairedPeers the nodes to which the node's links are slow or broken
  */
-public record NodeUsage(double diskUsedFraction, Map<ShardId, Double> writeRates) {
+public record NodeUsage(double diskUsedFraction, Map<ShardId, Double> writeRates, Set<String> impairedPeers) {
     public static NodeUsage readFrom(WireReader reader) {
         double diskUsedFraction = reader.readDouble();
         Map<ShardId, Double> writeRates = new HashMap<>();
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
             writeRates.put(reader.readShardId(), reader.readDouble());
         }
-        return new NodeUsage(diskUsedFraction, writeRates);
+        return new NodeUsage(diskUsedFraction, writeRates, Set.copyOf(reader.readList(WireReader::readString)));
     }
 
     public WireWriter encode() {
         WireWriter writer = new WireWriter().writeDouble(diskUsedFraction).writeVarInt(writeRates.size());
         writeRates.forEach((shardId, rate) -> writer.writeShardId(shardId).writeDouble(rate));
-        return writer;
+        return writer.writeCollection(impairedPeers, (nodeName, output) -> output.writeString(nodeName));
     }
 }

@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.ImpairedLinks;
 import io.seqstore.controller.allocation.Move;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.protocol.NodeUsage;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Turns usage reports into disk states and smoothed write rates, and decides when to plan. Not thread-safe. */
 public final class RebalanceScheduler {
@@ -33,6 +35,7 @@ public final class RebalanceScheduler {
     private final Map<String, NodeUsage> usageByNode = new HashMap<>();
     private final Map<ShardId, Double> writeRates = new HashMap<>();
     private final Map<String, Long> lastFaultMillisByNode = new HashMap<>();
+    private final ImpairedLinks impairedLinks = new ImpairedLinks();
     private long leaderSinceMillis;
     private long plannedVersion;
     private long roundCount;
@@ -47,12 +50,14 @@ public final class RebalanceScheduler {
     public void recordFollowerRole(long nowMillis) {
         leaderSinceMillis = nowMillis;
         usageByNode.clear();
+        impairedLinks.clearReports();
         writeRates.clear();
         lastFaultMillisByNode.clear();
     }
 
     public void recordUsage(String nodeName, NodeUsage usage) {
         usageByNode.put(nodeName, usage);
+        impairedLinks.recordReport(nodeName, usage.impairedPeers());
     }
 
     /** A node that resigns a primary or has a copy removed is slow or partly cut off, and gets no more work for now. */
@@ -82,7 +87,11 @@ public final class RebalanceScheduler {
         usageByNode.keySet().removeIf(nodeName -> metadata.findNode(nodeName) == null);
         lastFaultMillisByNode.keySet().removeIf(nodeName -> metadata.findNode(nodeName) == null);
         writeRates.replaceAll((shardId, rate) -> rate * (1 - smoothing));
+        Set<String> impairedNodes = impairedLinks.findResponsibleNodes(metadata);
         for (NodeMetadata node : metadata.getNodes()) {
+            if (impairedNodes.contains(node.name()) != node.linksImpaired()) {
+                commands.add(new Command.SetLinksImpaired(node.name(), !node.linksImpaired()));
+            }
             NodeUsage usage = usageByNode.get(node.name());
             if (usage != null && node.isLive()) {
                 usage.writeRates().forEach((shardId, rate) -> writeRates.merge(shardId, rate * smoothing, Double::sum));

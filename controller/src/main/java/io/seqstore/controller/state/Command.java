@@ -44,6 +44,7 @@ public sealed interface Command {
             case 12 -> new MovePrimary(reader.readShardId(), reader.readString());
             case 13 -> new PromoteStaleCopy(reader.readShardId(), reader.readVarLong(), reader.readString());
             case 14 -> new AcceptMetadataLoss(reader.readLong());
+            case 15 -> new SetLinksImpaired(reader.readString(), reader.readBoolean());
             default -> throw new CorruptDataException("unknown controller command tag=" + tag);
         };
     }
@@ -156,6 +157,13 @@ public sealed interface Command {
         @Override
         public void writeTo(WireWriter writer) {
             writer.writeByte(9).writeString(nodeName).writeEnum(diskState);
+        }
+    }
+
+    record SetLinksImpaired(String nodeName, boolean linksImpaired) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(15).writeString(nodeName).writeBoolean(linksImpaired);
         }
     }
 

@@ -106,6 +106,8 @@ public final class ControllerStateMachine {
             case Command.SetDraining set -> nodes.updateNode(set.nodeName(), node -> node.withDraining(set.draining()));
             case Command.SetDiskState set ->
                 nodes.updateNode(set.nodeName(), node -> node.withDiskState(set.diskState()));
+            case Command.SetLinksImpaired set ->
+                nodes.updateNode(set.nodeName(), node -> node.withLinksImpaired(set.linksImpaired()));
             case Command.RemoveNode remove -> nodes.removeNode(remove.nodeName());
             case Command.Transaction transaction -> transactions.executeTransaction(transaction, timeMillis);
             case Command.ChangeInSyncSet change -> shards.changeInSyncSet(change.request());

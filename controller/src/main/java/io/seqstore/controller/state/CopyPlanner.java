@@ -71,6 +71,7 @@ final class CopyPlanner {
             }
             if (sources.isEmpty()
                     || isStarted(shard, target)
+                    || getNode(target).linksImpaired()
                     || !getNode(target).isLive()) {
                 updated = updated.withAssignedCopy(target.withReplacedCopyId(0));
             }
@@ -112,16 +113,14 @@ final class CopyPlanner {
 
     private ShardMetadata assignMissingCopies(
             ShardMetadata shard, IndexSettings settings, PendingShard pending, long nowMillis) {
-        List<NodeMetadata> nodes = filterCopies(shard, copy -> !copy.retiring() && copy.replacedCopyId() == 0).stream()
-                .map(this::getNode)
-                .toList();
+        List<AssignedCopy> copies = filterCopies(shard, copy -> !copy.retiring() && copy.replacedCopyId() == 0);
         long missingCount = settings.getCopyCount()
-                - countExpectedNodes(nodes, settings.getDelayedTimeoutMillis(), pending, nowMillis);
-        if (nodes.stream().filter(NodeMetadata::isReachable).count() < settings.getMinInSyncCopies()) {
+                - countExpectedCopies(shard, copies, settings.getDelayedTimeoutMillis(), pending, nowMillis);
+        if (copies.stream().filter(copy -> isReachable(shard, copy)).count() < settings.getMinInSyncCopies()) {
             missingCount = Math.max(
                     missingCount,
                     settings.getMinInSyncCopies()
-                            - countExpectedNodes(nodes, UNWRITABLE_DELAY_MILLIS, pending, nowMillis));
+                            - countExpectedCopies(shard, copies, UNWRITABLE_DELAY_MILLIS, pending, nowMillis));
         }
         ShardMetadata updated = shard;
         for (; missingCount > 0; missingCount--) {
@@ -135,20 +134,34 @@ final class CopyPlanner {
         return updated;
     }
 
-    /** Counts the nodes that are reachable, or absent for less than {@code delayMillis} and not draining. */
-    private static long countExpectedNodes(
-            List<NodeMetadata> nodes, long delayMillis, PendingShard pending, long nowMillis) {
-        return nodes.stream()
-                .filter(node -> node.isReachable()
-                        || !(node.draining() || pending.hasReached(node.stateSinceMillis() + delayMillis, nowMillis)))
+    /** Counts the copies that are reachable, or unreachable for less than {@code delayMillis} on a node that is not draining. */
+    private long countExpectedCopies(
+            ShardMetadata shard, List<AssignedCopy> copies, long delayMillis, PendingShard pending, long nowMillis) {
+        return copies.stream()
+                .filter(copy -> {
+                    NodeMetadata node = getNode(copy);
+                    long sinceMillis =
+                            node.isReachable() ? getOutOfSyncSinceMillis(copy, nowMillis) : node.stateSinceMillis();
+                    return isReachable(shard, copy)
+                            || !(node.draining() || pending.hasReached(sinceMillis + delayMillis, nowMillis));
+                })
                 .count();
+    }
+
+    private boolean isReachable(ShardMetadata shard, AssignedCopy copy) {
+        NodeMetadata node = getNode(copy);
+        return node.isReachable() && (!node.linksImpaired() || shard.findInSyncCopy(node.name()) != null);
+    }
+
+    private static long getOutOfSyncSinceMillis(AssignedCopy copy, long nowMillis) {
+        return copy.outOfSyncSinceMillis() == 0 ? Math.max(1, nowMillis) : copy.outOfSyncSinceMillis();
     }
 
     private ShardMetadata updateSyncStates(ShardMetadata shard, IndexSettings settings, long nowMillis) {
         boolean writable = shard.inSyncCopies().size() >= settings.getMinInSyncCopies();
         List<AssignedCopy> copies = new ArrayList<>();
         for (AssignedCopy copy : shard.assignedCopies()) {
-            long sinceMillis = copy.outOfSyncSinceMillis() == 0 ? Math.max(1, nowMillis) : copy.outOfSyncSinceMillis();
+            long sinceMillis = getOutOfSyncSinceMillis(copy, nowMillis);
             boolean promotable = editor.getMetadata().isCopyPromotable(shard, copy);
             copies.add(
                     shard.findInSyncCopy(copy.nodeName()) != null

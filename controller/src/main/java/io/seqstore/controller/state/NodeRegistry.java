@@ -79,7 +79,8 @@ final class NodeRegistry {
                 NodeState.LIVE,
                 nowMillis,
                 node != null && node.draining(),
-                DiskState.NORMAL));
+                DiskState.NORMAL,
+                false));
         resetCopies(name, oldestTrustedIncarnation == incarnation);
         return incarnation;
     }

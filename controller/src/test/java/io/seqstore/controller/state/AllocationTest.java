@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -98,7 +99,7 @@ class AllocationTest {
         cluster.settleShards();
         RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMinutes(1));
         scheduler.recordChanges(before, cluster.getMetadata().computeDeltaFrom(before), 5_000_000);
-        scheduler.recordUsage("n1", new NodeUsage(0.87, Map.of()));
+        scheduler.recordUsage("n1", new NodeUsage(0.87, Map.of(), Set.of()));
         assertThat(scheduler.planRound(cluster.getMetadata(), 5_059_000))
                 .containsExactly(new Command.SetDiskState("n1", DiskState.ABOVE_LOW_WATERMARK));
         cluster.applyCommand(new Command.SetDiskState("n1", DiskState.ABOVE_LOW_WATERMARK));
@@ -110,10 +111,70 @@ class AllocationTest {
     @Test
     void ignoresUsageReportsOfAnEarlierLeaderTerm() {
         RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMinutes(1));
-        scheduler.recordUsage("n1", new NodeUsage(0.95, Map.of()));
+        scheduler.recordUsage("n1", new NodeUsage(0.95, Map.of(), Set.of()));
         scheduler.recordFollowerRole(5_000_000);
         assertThat(scheduler.planRound(createSmallCluster().getMetadata(), 5_001_000))
                 .isEmpty();
+    }
+
+    @Test
+    void nodeWithImpairedLinksGetsNoNewCopiesUntilTheyRecover() {
+        ModelCluster cluster = createSmallCluster();
+        RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        for (int reportCount = 0; reportCount < 2; reportCount++) {
+            assertThat(scheduler.planRound(cluster.getMetadata(), 0)).isEmpty();
+            scheduler.recordUsage("n0", new NodeUsage(0, Map.of(), Set.of("n1")));
+            scheduler.recordUsage("n2", new NodeUsage(0, Map.of(), Set.of("n0")));
+        }
+        List<Command> commands = scheduler.planRound(cluster.getMetadata(), 0);
+        assertThat(commands).containsExactly(new Command.SetLinksImpaired("n0", true));
+        cluster.applyCommands(commands);
+        int copyCount =
+                PlacementIndex.of(cluster.getMetadata()).getShardIds("n0").size();
+        cluster.createIndex("created-later", 20);
+        assertThat(PlacementIndex.of(cluster.getMetadata()).getShardIds("n0")).hasSize(copyCount);
+
+        List.of("n0", "n2").forEach(name -> scheduler.recordUsage(name, new NodeUsage(0, Map.of(), Set.of())));
+        assertThat(scheduler.planRound(cluster.getMetadata(), 0))
+                .containsExactly(new Command.SetLinksImpaired("n0", false));
+    }
+
+    @Test
+    void uniformlySlowNetworkExcludesNoNode() {
+        ClusterMetadata metadata = createSmallCluster().getMetadata();
+        Set<String> names = metadata.getNodes().stream().map(NodeMetadata::name).collect(Collectors.toSet());
+        RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        for (int reportCount = 0; reportCount < 2; reportCount++) {
+            names.forEach(name -> scheduler.recordUsage(name, new NodeUsage(0, Map.of(), names)));
+        }
+        assertThat(scheduler.planRound(metadata, 0)).isEmpty();
+    }
+
+    @Test
+    void rebuildsOutOfSyncCopyBehindImpairedLinksAfterTheDelayedTimeout() {
+        ModelCluster cluster = createSmallCluster();
+        ShardMetadata shard = cluster.getMetadata().getShards().stream()
+                .filter(candidate -> candidate.findInSyncCopy("n0") != null && !"n0".equals(candidate.primaryNode()))
+                .findFirst()
+                .orElseThrow();
+        cluster.applyCommand(new Command.SetLinksImpaired("n0", true));
+        cluster.applyCommand(new Command.ChangeInSyncSet(new InSyncRequest(
+                shard.shardId(),
+                shard.primaryTerm(),
+                shard.inSyncVersion(),
+                shard.inSyncCopies().stream()
+                        .filter(copy -> !copy.nodeName().equals("n0"))
+                        .toList(),
+                null)));
+        cluster.advanceTime(590_000);
+        assertThat(cluster.getMetadata().getShard(shard.shardId()).assignedCopies())
+                .hasSize(3);
+
+        cluster.advanceTime(20_000);
+        assertThat(cluster.getMetadata().getShards())
+                .filteredOn(candidate -> candidate.assignedCopies().size() == 4)
+                .extracting(ShardMetadata::shardId)
+                .containsExactly(shard.shardId());
     }
 
     @Test

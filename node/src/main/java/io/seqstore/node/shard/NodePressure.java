@@ -5,32 +5,36 @@ import io.seqstore.common.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The conditions on a node that slow or refuse writes to the shards of its copies.
+ * The conditions on a node that slow or refuse writes to the shards of its copies, or explain their lag.
  *
  * @param backlogPercent the indexing backlog as a percentage of its bound
  * @param floodStageReason the error text while the disk is at its flood-stage watermark
+ * @param cpuStarved a shard thread spends most of its time waiting for a processor
  */
-public record NodePressure(int backlogPercent, @Nullable String floodStageReason) {
-    public static final NodePressure NONE = new NodePressure(0, null);
+public record NodePressure(int backlogPercent, @Nullable String floodStageReason, boolean cpuStarved) {
+    public static final NodePressure NONE = new NodePressure(0, null, false);
 
     /** Writes are delayed above this backlog. */
     public static final int DELAY_THRESHOLD_PERCENT = 50;
 
     static NodePressure readFrom(WireReader reader) {
-        return new NodePressure(reader.readVarInt(), reader.readOptionalString());
+        return new NodePressure(reader.readVarInt(), reader.readOptionalString(), reader.readBoolean());
     }
 
     WireWriter writeTo(WireWriter writer) {
-        return writer.writeVarInt(backlogPercent).writeOptionalString(floodStageReason);
+        return writer.writeVarInt(backlogPercent)
+                .writeOptionalString(floodStageReason)
+                .writeBoolean(cpuStarved);
     }
 
-    boolean affectsWrites() {
-        return backlogPercent > DELAY_THRESHOLD_PERCENT || floodStageReason != null;
+    boolean isElevated() {
+        return backlogPercent > DELAY_THRESHOLD_PERCENT || floodStageReason != null || cpuStarved;
     }
 
     NodePressure combineWith(NodePressure other) {
         return new NodePressure(
                 Math.max(backlogPercent, other.backlogPercent),
-                floodStageReason != null ? floodStageReason : other.floodStageReason);
+                floodStageReason != null ? floodStageReason : other.floodStageReason,
+                cpuStarved || other.cpuStarved);
     }
 }

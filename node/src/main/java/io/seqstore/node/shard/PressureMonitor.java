@@ -7,6 +7,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.transport.Lane;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  * Since pressure can stop that traffic, a peer under pressure is also polled. Thread-safe.
  */
 public final class PressureMonitor {
-    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(1_500);
 
     private final Peers peers;
 
     private final Map<String, NodePressure> peerPressures = new ConcurrentHashMap<>();
     private volatile DoubleSupplier backlogRatio = () -> 0;
     private volatile @Nullable String floodStageReason;
+    private volatile boolean cpuStarved;
 
     PressureMonitor(Peers peers) {
         this.peers = peers;
@@ -47,7 +49,7 @@ public final class PressureMonitor {
     }
 
     public NodePressure getLocalPressure() {
-        return new NodePressure((int) (100 * backlogRatio.getAsDouble()), floodStageReason);
+        return new NodePressure((int) (100 * backlogRatio.getAsDouble()), floodStageReason, cpuStarved);
     }
 
     /** See {@link DerivedIndices#getBacklogRatio}. */
@@ -59,8 +61,12 @@ public final class PressureMonitor {
         floodStageReason = reason;
     }
 
+    void setCpuStarved(boolean starved) {
+        cpuStarved = starved;
+    }
+
     void recordPeerPressure(String nodeName, NodePressure pressure) {
-        if (pressure.affectsWrites()) {
+        if (pressure.isElevated()) {
             peerPressures.put(nodeName, pressure);
         } else if (!peerPressures.isEmpty()) {
             peerPressures.remove(nodeName);
@@ -68,10 +74,19 @@ public final class PressureMonitor {
     }
 
     void pollPeers() {
-        for (String nodeName : peerPressures.keySet()) {
-            peers.sendRequest(nodeName, Lane.DATA, MessageTypes.PRESSURE, new WireWriter(0), POLL_TIMEOUT)
-                    .whenComplete((response, failure) -> recordPeerPressure(
-                            nodeName, failure == null ? NodePressure.readFrom(response) : NodePressure.NONE));
-        }
+        peerPressures.keySet().forEach(this::pollPeer);
+    }
+
+    /** Uses the CONTROL lane, which has its own connection and thread, so the round trip includes no queueing of writes. */
+    CompletableFuture<NodePressure> pollPeer(String nodeName) {
+        return peers.sendRequest(nodeName, Lane.CONTROL, MessageTypes.PRESSURE, new WireWriter(0), POLL_TIMEOUT)
+                .thenApply(NodePressure::readFrom)
+                .whenComplete((pressure, failure) ->
+                        recordPeerPressure(nodeName, failure == null ? pressure : NodePressure.NONE));
+    }
+
+    /** Returns the highest pressure among this node and all its peers. */
+    NodePressure getMaxPressure() {
+        return peerPressures.values().stream().reduce(getLocalPressure(), NodePressure::combineWith);
     }
 }

@@ -38,7 +38,6 @@ import java.util.function.LongConsumer;
 
 /** Runs the replication state machines of this node on its event loops, its storage and its controller client. */
 public final class ShardRuntime implements Closeable {
-
     private static final long MONITOR_INTERVAL_MILLIS = 250;
     private static final long STOP_TIMEOUT_SECONDS = 10;
 
@@ -61,6 +60,7 @@ public final class ShardRuntime implements Closeable {
         this.controller = controller;
         pressure = new PressureMonitor(peers);
         loops = new ShardLoops(peers, pressure);
+        monitorCpuStarvation(loops.getLoops().getFirst(), pressure);
         copies = new LocalCopies(peers.getLocalNodeName(), loops);
         FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, pressure);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
@@ -88,6 +88,14 @@ public final class ShardRuntime implements Closeable {
                 TimeUnit.MILLISECONDS);
     }
 
+    private static void monitorCpuStarvation(ShardLoop loop, PressureMonitor pressure) {
+        loop.execute(() -> {
+            CpuStarvationSampler sampler =
+                    new CpuStarvationSampler(CpuStarvationSampler::readRunQueueMillis, ShardLoop.getMonotonicMillis());
+            loop.addPoller(() -> pressure.setCpuStarved(sampler.sampleStarvation(ShardLoop.getMonotonicMillis())));
+        });
+    }
+
     /** Opens the assigned copies, once the controller has registered this process as {@code incarnation}. */
     public CompletableFuture<Void> startHosts(long incarnation) {
         return CompletableFuture.runAsync(this::deleteUnassignedCorruptCopies, fileExecutor)
@@ -112,6 +120,7 @@ public final class ShardRuntime implements Closeable {
         List<ShardLoop> allLoops = loops.getLoops();
         ReplicationLimits limits =
                 ReplicationLimits.ofDefaults(Runtime.getRuntime().maxMemory(), allLoops.size());
+        PeerConditionMonitor conditionMonitor = new PeerConditionMonitor(peers, pressure);
         for (ShardLoop loop : allLoops) {
             HostConfig config = new HostConfig(
                     peers.getLocalNodeName(),
@@ -126,7 +135,9 @@ public final class ShardRuntime implements Closeable {
                     new SystemClock(),
                     new DocumentUpdater(),
                     copies.createCopyListener());
-            loop.execute(() -> loop.setHost(new ShardHost(config, ports)));
+            ShardHost host = new ShardHost(config, ports);
+            loop.execute(() -> loop.setHost(host));
+            loop.addPoller(() -> host.setPeerConditions(conditionMonitor.updateConditions(host.drainLaggingNodes())));
         }
         LocalChangeFilter filter = new LocalChangeFilter(peers.getLocalNodeName());
         controller.addListener((metadata, delta) -> {
@@ -134,6 +145,7 @@ public final class ShardRuntime implements Closeable {
             allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata, affectsHosts)));
         });
         controller.setWriteCounters(this::collectWriteCounters);
+        controller.setImpairedPeers(conditionMonitor::getImpairedPeers);
     }
 
     /** Has the node marked as stopping. The future completes once its exit stalls no shard that can do without it. */

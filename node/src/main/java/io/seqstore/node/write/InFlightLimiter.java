@@ -1,10 +1,10 @@
 package io.seqstore.node.write;
 
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;

@@ -62,7 +62,11 @@ final class PrimaryClient {
     private void handleAttempt(InboundMessage message) {
         WireReader reader = message.getPayload();
         admission.submitAttempt(
-                reader.readShardId(), WriteRequest.readFrom(reader), WriteAttempt.readFrom(reader), reader.readVarLong(), result -> {
+                reader.readShardId(),
+                WriteRequest.readFrom(reader),
+                WriteAttempt.readFrom(reader),
+                reader.readVarLong(),
+                result -> {
                     WireWriter response = new WireWriter();
                     result.writeTo(response);
                     message.respond(response);

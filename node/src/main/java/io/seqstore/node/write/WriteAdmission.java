@@ -41,9 +41,8 @@ final class WriteAdmission {
 
     WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
         this.loops = loops;
-        limitersByLoop = loops.getLoops().stream()
-                .map(WriteAdmission::createLimiter)
-                .toList();
+        limitersByLoop =
+                loops.getLoops().stream().map(WriteAdmission::createLimiter).toList();
         this.pressure = pressure;
         this.metrics = metrics;
         this.maxAdmittedBytes = maxAdmittedBytes;
@@ -55,7 +54,12 @@ final class WriteAdmission {
      * @param timeoutMillis how long the coordinator waits for the answer. An attempt that is not admitted in half of that
      *     time gets status 429, so that a queue never turns into an unknown outcome.
      */
-    void submitAttempt(ShardId shardId, WriteRequest request, WriteAttempt attempt, long timeoutMillis, Consumer<AttemptResult> onResult) {
+    void submitAttempt(
+            ShardId shardId,
+            WriteRequest request,
+            WriteAttempt attempt,
+            long timeoutMillis,
+            Consumer<AttemptResult> onResult) {
         new PendingAttempt(shardId, request, attempt, timeoutMillis / 2, onResult).reserveMemory();
     }
 
@@ -109,7 +113,12 @@ final class WriteAdmission {
         private final long arrivalMillis = ShardLoop.getMonotonicMillis();
         private boolean delayed;
 
-        PendingAttempt(ShardId shardId, WriteRequest request, WriteAttempt attempt, long maxWaitMillis, Consumer<AttemptResult> onResult) {
+        PendingAttempt(
+                ShardId shardId,
+                WriteRequest request,
+                WriteAttempt attempt,
+                long maxWaitMillis,
+                Consumer<AttemptResult> onResult) {
             this.shardId = shardId;
             this.request = request;
             this.attempt = attempt;
@@ -127,18 +136,21 @@ final class WriteAdmission {
             if (previousBytes < maxAdmittedBytes + (hasPriority() ? maxAdmittedBytes / 4 : 0)) {
                 loop.execute(this::checkPressure);
             } else {
-                rejectAttempt(WriteMetrics.Rejection.MEMORY,
-                        StoreException.ofOverload("the primary of shard " + shardId + " has pending_bytes=" + previousBytes
-                                + ", above the limit of " + maxAdmittedBytes + "; retry later"));
+                rejectAttempt(
+                        WriteMetrics.Rejection.MEMORY,
+                        StoreException.ofOverload("the primary of shard " + shardId + " has pending_bytes="
+                                + previousBytes + ", above the limit of " + maxAdmittedBytes + "; retry later"));
             }
         }
 
         private void checkPressure() {
             NodePressure shardPressure = pressure.getShardPressure(shardId);
             int backlogPercent = shardPressure.backlogPercent();
-            long delayMillis = hasPriority() || (delayed && backlogPercent < 100) ? 0 : computeDelayMillis(backlogPercent);
+            long delayMillis =
+                    hasPriority() || (delayed && backlogPercent < 100) ? 0 : computeDelayMillis(backlogPercent);
             if (shardPressure.floodStageReason() != null) {
-                rejectAttempt(WriteMetrics.Rejection.FLOOD_STAGE,
+                rejectAttempt(
+                        WriteMetrics.Rejection.FLOOD_STAGE,
                         new StoreException(429, "cluster_block_exception", shardPressure.floodStageReason()));
             } else if (delayMillis == 0) {
                 limiter.submitWrite(this);
@@ -146,7 +158,8 @@ final class WriteAdmission {
                 delayed = true;
                 loop.scheduleTask(this::checkPressure, delayMillis);
             } else {
-                rejectAttempt(WriteMetrics.Rejection.INDEXING_BACKLOG,
+                rejectAttempt(
+                        WriteMetrics.Rejection.INDEXING_BACKLOG,
                         StoreException.ofOverload("a node of shard " + shardId + " has an indexing backlog of "
                                 + backlogPercent + "% of its limit; retry later"));
             }
@@ -187,7 +200,8 @@ final class WriteAdmission {
 
         @Override
         public void reject() {
-            rejectAttempt(WriteMetrics.Rejection.QUEUE_TIMEOUT,
+            rejectAttempt(
+                    WriteMetrics.Rejection.QUEUE_TIMEOUT,
                     StoreException.ofOverload("the primary of shard " + shardId + " could not start the write within "
                             + maxWaitMillis + " ms; retry later"));
         }

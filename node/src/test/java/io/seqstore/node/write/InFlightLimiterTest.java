@@ -54,10 +54,17 @@ class InFlightLimiterTest {
     /** The deadline of each write is its index. */
     private void submitWrites(ShardId shardId, String prefix, int writeCount) {
         IntStream.range(0, writeCount)
-                .forEach(index -> limiter.submitWrite(new RecordedWrite(shardId, prefix + index, false, index, startedWrites, rejectedWrites)));
+                .forEach(index -> limiter.submitWrite(
+                        new RecordedWrite(shardId, prefix + index, false, index, startedWrites, rejectedWrites)));
     }
 
-    private record RecordedWrite(ShardId shardId, String name, boolean hasPriority, long deadlineMillis, List<String> startedWrites, List<String> rejectedWrites)
+    private record RecordedWrite(
+            ShardId shardId,
+            String name,
+            boolean hasPriority,
+            long deadlineMillis,
+            List<String> startedWrites,
+            List<String> rejectedWrites)
             implements InFlightLimiter.Write {
         @Override
         public ShardId getShardId() {

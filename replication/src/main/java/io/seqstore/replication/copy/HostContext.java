@@ -1,9 +1,13 @@
 package io.seqstore.replication.copy;
 
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
+import io.seqstore.replication.port.PeerConditions;
+import java.util.HashSet;
+import java.util.Set;
 
 /** What the copies of one host share: ports, metadata, time and recovery budgets. */
 public final class HostContext {
@@ -12,10 +16,17 @@ public final class HostContext {
 
     private static final long FILE_COPY_BURST_MILLIS = 100;
 
+    /** If every link is slow, no successor is better, so resignations for impaired links are rare. */
+    private static final long LINK_RESIGNATION_INTERVAL_MILLIS = 300_000;
+
+    private final Set<ShardId> linkResignations = new HashSet<>();
+    private final Set<String> laggingNodes = new HashSet<>();
     private final HostConfig config;
     private final HostPorts ports;
     private final SlowDiskDetector slowDiskDetector;
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+    private PeerConditions peerConditions = PeerConditions.NORMAL;
+    private long linkResignationMillis = -LINK_RESIGNATION_INTERVAL_MILLIS;
     private long lastClockMillis;
     private long nowMillis;
     private long lastBarrierId;
@@ -39,6 +50,34 @@ public final class HostContext {
 
     public SlowDiskDetector getSlowDiskDetector() {
         return slowDiskDetector;
+    }
+
+    public PeerConditions getPeerConditions() {
+        return peerConditions;
+    }
+
+    public void setPeerConditions(PeerConditions conditions) {
+        peerConditions = conditions;
+        slowDiskDetector.setOverloaded(conditions.overloaded());
+    }
+
+    public void addLaggingNode(String nodeName) {
+        laggingNodes.add(nodeName);
+    }
+
+    public Set<String> drainLaggingNodes() {
+        Set<String> nodeNames = Set.copyOf(laggingNodes);
+        laggingNodes.clear();
+        return nodeNames;
+    }
+
+    /** Returns whether the primary of {@code shardId} may resign for impaired links, which it may once per interval. */
+    public boolean tryPermitLinkResignation(ShardId shardId) {
+        if (nowMillis - linkResignationMillis >= LINK_RESIGNATION_INTERVAL_MILLIS) {
+            linkResignationMillis = nowMillis;
+            linkResignations.clear();
+        }
+        return linkResignations.add(shardId);
     }
 
     public ClusterMetadata getMetadata() {

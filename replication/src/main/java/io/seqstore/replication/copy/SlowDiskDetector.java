@@ -5,14 +5,17 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Compares nodes by the duration of their WAL's fsyncs. Unlike replication lag, it includes no queueing of writes, so it
- * distinguishes a slow disk from load. See journal/140-slow-copies.md.
+ * Compares nodes by the duration of their WAL's fsyncs. Unlike replication lag, it includes no queueing of writes.
+ * Overload still saturates the weakest disk first, so it raises the limits. See journal/230-overload-or-fault.md.
  */
 public final class SlowDiskDetector {
     /** A single fsync is an outlier however long it takes, so it counts for at most half of the deadline. */
     private static final int MAX_MILLIS_PER_SYNC = Timeouts.SLOW_DISK_MILLIS / 2;
 
     private static final int MAX_SLOW_SYNC_MILLIS = 2 * Timeouts.SLOW_DISK_MILLIS;
+
+    /** Under overload, a disk is slow only after this much time in slow fsyncs, without a fast one between them. */
+    private static final int OVERLOADED_SLOW_SYNC_MILLIS = 20_000;
 
     /** Each millisecond without a slow fsync cancels this many milliseconds of them. */
     private static final int DECAY_FACTOR = 2;
@@ -36,9 +39,14 @@ public final class SlowDiskDetector {
     private final Map<String, SyncTimes> timesByNode = new HashMap<>();
     private double meanMillis;
     private long lastSyncMillis;
+    private boolean overloaded;
 
     SlowDiskDetector(String localNodeName) {
         this.localNodeName = localNodeName;
+    }
+
+    void setOverloaded(boolean newOverloaded) {
+        overloaded = newOverloaded;
     }
 
     public void recordLocalSync(long durationMillis, long nowMillis) {
@@ -46,10 +54,11 @@ public final class SlowDiskDetector {
         lastSyncMillis = nowMillis;
         double weight = Math.min(1, (double) elapsedMillis / Timeouts.SLOW_DISK_MILLIS);
         meanMillis += weight * ((double) durationMillis - meanMillis);
-        long changeMillis = durationMillis > Timeouts.LAG_MILLIS
-                ? Math.min(durationMillis, MAX_MILLIS_PER_SYNC)
-                : -DECAY_FACTOR * elapsedMillis;
-        int slowMillis = Math.clamp(getSyncTimes(localNodeName).slowMillis() + changeMillis, 0, MAX_SLOW_SYNC_MILLIS);
+        int previousMillis = getSyncTimes(localNodeName).slowMillis();
+        int slowMillis = durationMillis > Timeouts.LAG_MILLIS
+                ? Math.clamp(
+                        previousMillis + Math.min(durationMillis, MAX_MILLIS_PER_SYNC), 0, OVERLOADED_SLOW_SYNC_MILLIS)
+                : Math.clamp(previousMillis - DECAY_FACTOR * elapsedMillis, 0, MAX_SLOW_SYNC_MILLIS);
         setSyncTimes(localNodeName, new SyncTimes(slowMillis, (int) meanMillis));
     }
 
@@ -63,6 +72,9 @@ public final class SlowDiskDetector {
 
     public Comparison compareDisks(String nodeName, String referenceNodeName) {
         SyncTimes times = getSyncTimes(nodeName);
+        if (overloaded && times.slowMillis() < OVERLOADED_SLOW_SYNC_MILLIS) {
+            return new Comparison(0, MAX_TOLERANCE_MILLIS);
+        }
         long toleranceMillis = Math.min(
                 MAX_TOLERANCE_MILLIS,
                 (long) MIN_SLOWDOWN_RATIO * getSyncTimes(referenceNodeName).meanMillis());

@@ -95,6 +95,7 @@ final class InSyncManager {
         boolean stillSlow = copy.hasMinInSyncCopies()
                 && (peer.removedAsSlow
                         ? health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS
+                                || RemovalPolicy.hasImpairedLink(copy, peer)
                         : health.shouldDelayAdmission(copy.getNowMillis()));
         if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
             peer.endSession(copy.getNowMillis());
@@ -122,8 +123,8 @@ final class InSyncManager {
         members.addAll(admissions);
         removals.forEach((peer, cause) -> {
             members.remove(peer.identity);
-            peer.removedAsSlow =
-                    peer.session != null && peer.session.getHealth().isOverdue();
+            peer.removedAsSlow = RemovalPolicy.hasImpairedLink(copy, peer)
+                    || (peer.session != null && peer.session.getHealth().isOverdue());
             LOG.info(
                     "shard {} removes {} from the in-sync set in term {} ({}): localCheckpoint={}, maxSeqNo={}",
                     copy.getShardId(),
@@ -172,13 +173,21 @@ final class InSyncManager {
                 resignTo(handoffNode, isOwnNodeStopping(), "handoff");
             }
         } else if (ownDiskProgress.isOverdue() || isCutOff()) {
-            String reason = ownDiskProgress.isOverdue() ? "its disk is slow" : "it is cut off from its replicas";
-            group.getPeers().stream()
-                    .filter(peer -> peer.isInSync() && group.isAdmissible(peer))
-                    .max(Comparator.comparingLong(Peer::getLocalCheckpoint))
-                    .ifPresent(successor -> resignTo(successor.identity.nodeName(), true, reason));
+            resignToFastestReplica(
+                    true, ownDiskProgress.isOverdue() ? "its disk is slow" : "it is cut off from its replicas");
+        } else if (RemovalPolicy.areAllLinksImpaired(copy)
+                && copy.getHost().tryPermitLinkResignation(copy.getShardId())) {
+            // Only the successor can tell whether its own links are any faster.
+            resignToFastestReplica(false, "its links are impaired");
         }
         return requestPending;
+    }
+
+    private void resignToFastestReplica(boolean leaveSet, String reason) {
+        group.getPeers().stream()
+                .filter(peer -> peer.isInSync() && group.isAdmissible(peer))
+                .max(Comparator.comparingLong(Peer::getLocalCheckpoint))
+                .ifPresent(successor -> resignTo(successor.identity.nodeName(), leaveSet, reason));
     }
 
     /** Returns whether every in-sync replica is silent, and removing them all would leave too few copies. */

@@ -41,6 +41,11 @@ final class PeerHealth {
                 new Comparison(Math.min(disk.slowMillis(), nowMillis - admissionMillis), disk.toleranceMillis()));
     }
 
+    /** Term confirmations need no fsync, but under overload they queue behind batches. */
+    void setConfirmationTolerance(long toleranceMillis) {
+        confirmationProgress.setDiskComparison(new Comparison(0, toleranceMillis));
+    }
+
     void addSample(long checkpoint, long expectedCheckpoint, long round, long expectedRound, long nowMillis) {
         checkpointProgress.addSample(checkpoint, expectedCheckpoint, nowMillis);
         confirmationProgress.addSample(round, expectedRound, nowMillis);
@@ -87,6 +92,10 @@ final class PeerHealth {
     /** Returns whether the last sample found the copy behind, so that another is needed. */
     boolean isBehind() {
         return checkpointProgress.isBehind() || confirmationProgress.isBehind();
+    }
+
+    boolean isLagging() {
+        return checkpointProgress.isLagging() || confirmationProgress.isLagging();
     }
 
     boolean isOverdue() {

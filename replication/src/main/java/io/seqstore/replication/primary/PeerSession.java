@@ -4,7 +4,9 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ResendTimer;
+import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ToPrimary;
@@ -171,15 +173,19 @@ final class PeerSession implements HistoryStream.Target {
         long nowMillis = copy.getNowMillis();
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
         long checkpoint = stream == null ? -2 : durableSlots.getCheckpoint();
-        health.setDiskComparison(
-                copy.getHost().getSlowDiskDetector().compareDisks(peer.identity.nodeName(), copy.getNodeName()),
-                nowMillis);
+        HostContext host = copy.getHost();
+        Comparison disk = host.getSlowDiskDetector().compareDisks(peer.identity.nodeName(), copy.getNodeName());
+        health.setDiskComparison(disk, nowMillis);
+        health.setConfirmationTolerance(host.getPeerConditions().overloaded() ? disk.toleranceMillis() : 0);
         health.addSample(
                 checkpoint,
                 peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint,
                 confirmedRound,
                 sentRound,
                 nowMillis);
+        if (health.isLagging() || (!reported && health.getSilenceMillis(nowMillis) > Timeouts.STALL_MILLIS)) {
+            host.addLaggingNode(peer.identity.nodeName());
+        }
         if (isConfirmingTerm() && confirmationTimer.tryFire(nowMillis)) {
             sendMessage(new ToReplica.ConfirmTerm(sentRound));
         }

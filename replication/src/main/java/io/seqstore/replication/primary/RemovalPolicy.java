@@ -1,10 +1,13 @@
 package io.seqstore.replication.primary;
 
 import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.SyncTimes;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges in-sync copies by the metadata and by the primary's own observations. */
@@ -44,7 +47,32 @@ final class RemovalPolicy {
         } else if (health.isOverdue()) {
             SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(node.name());
             return new Cause("too slow, with stallMillis=" + health.getStallMillis() + " and " + syncTimes, false);
+        } else if (hasImpairedLink(copy, peer) && hasReplicaWithFastLink(copy)) {
+            return new Cause("its link is impaired", false);
         }
         return null;
+    }
+
+    static boolean hasImpairedLink(CopyContext copy, Peer peer) {
+        return copy.getHost().getPeerConditions().impairedPeers().contains(peer.identity.nodeName());
+    }
+
+    /** Returns whether there are several in-sync replicas and the links to all are impaired, which implicates the primary. */
+    static boolean areAllLinksImpaired(CopyContext copy) {
+        Set<String> impairedPeers = copy.getHost().getPeerConditions().impairedPeers();
+        return !impairedPeers.isEmpty()
+                && streamReplicaNodes(copy).count() > 1
+                && streamReplicaNodes(copy).allMatch(impairedPeers::contains);
+    }
+
+    private static boolean hasReplicaWithFastLink(CopyContext copy) {
+        return !streamReplicaNodes(copy)
+                .allMatch(copy.getHost().getPeerConditions().slowPeers()::contains);
+    }
+
+    private static Stream<String> streamReplicaNodes(CopyContext copy) {
+        return copy.getShard().inSyncCopies().stream()
+                .map(InSyncCopy::nodeName)
+                .filter(nodeName -> !nodeName.equals(copy.getNodeName()));
     }
 }

@@ -138,7 +138,7 @@ public final class NodeProcess {
         });
     }
 
-    void runOnHost(Consumer<ShardHost> action) {
+    public void runOnHost(Consumer<ShardHost> action) {
         ShardHost target = host;
         if (target != null) {
             runStep(() -> action.accept(target));

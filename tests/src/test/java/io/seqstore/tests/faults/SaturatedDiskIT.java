@@ -25,10 +25,13 @@ class SaturatedDiskIT {
         byte[] incompressibleBytes = new byte[500_000];
         new Random(1).nextBytes(incompressibleBytes);
         String document = "{\"padding\":\"" + Base64.getEncoder().encodeToString(incompressibleBytes) + "\"}";
-        try (FaultScenario scenario = FaultScenario.start(TestCluster.builder(3).withHeap("1g"), new WorkloadOptions())) {
+        try (FaultScenario scenario =
+                FaultScenario.start(TestCluster.builder(3).withHeap("1g"), new WorkloadOptions())) {
             scenario.stopWorkload();
             JsonClient client = scenario.cluster.getClient();
-            client.put("/saturated", Map.of("settings", Map.of("number_of_shards", 1), "mappings", Map.of("dynamic", false)))
+            client.put(
+                            "/saturated",
+                            Map.of("settings", Map.of("number_of_shards", 1), "mappings", Map.of("dynamic", false)))
                     .requireSuccess();
             scenario.cluster.waitForGreen();
             String[] nodeNames = scenario.getDataNodesExcept();
@@ -36,16 +39,21 @@ class SaturatedDiskIT {
 
             List<JsonResponse> responses = IntStream.range(0, WRITE_COUNT)
                     .mapToObj(index -> scenario.cluster.getClient(nodeNames[index % nodeNames.length]))
-                    .gather(Gatherers.mapConcurrent(WRITE_COUNT, writer -> writer.post("/saturated/_doc?timeout=20s", document)))
+                    .gather(Gatherers.mapConcurrent(
+                            WRITE_COUNT, writer -> writer.post("/saturated/_doc?timeout=20s", document)))
                     .toList();
             scenario.injectFault(new Fault.None(), nodeNames);
 
-            assertThat(responses).filteredOn(response -> response.status() != 201 && response.status() != 429).isEmpty();
+            assertThat(responses)
+                    .filteredOn(response -> response.status() != 201 && response.status() != 429)
+                    .isEmpty();
             assertThat(responses).extracting(JsonResponse::status).contains(201, 429);
             scenario.cluster.waitForGreen();
             client.post("/saturated/_refresh").requireSuccess();
             JsonNode count = client.get("/saturated/_count").requireSuccess();
-            assertThat(responses).filteredOn(JsonResponse::isSuccessful).hasSize(count.path("count").asInt());
+            assertThat(responses)
+                    .filteredOn(JsonResponse::isSuccessful)
+                    .hasSize(count.path("count").asInt());
         }
     }
 }

@@ -1,0 +1,62 @@
+package io.seqstore.controller.allocation;
+
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Attributes the slow or broken links that nodes report to as few nodes as possible. Not thread-safe. */
+public final class ImpairedLinks {
+    /** A link counts from its second consecutive report, because one report can predate the end of a pause or partition. */
+    private record Reports(Set<String> latestPeers, Set<String> confirmedPeers) {}
+
+    private final Map<String, Reports> reportsByNode = new HashMap<>();
+
+    public void recordReport(String nodeName, Set<String> impairedPeers) {
+        Reports previous = reportsByNode.get(nodeName);
+        Set<String> confirmedPeers = new HashSet<>(impairedPeers);
+        confirmedPeers.retainAll(previous == null ? Set.of() : previous.latestPeers());
+        reportsByNode.put(nodeName, new Reports(impairedPeers, confirmedPeers));
+    }
+
+    public void clearReports() {
+        reportsByNode.clear();
+    }
+
+    /** Returns no node if half of the live data nodes or more would be needed, since the network as a whole is then at fault. */
+    public Set<String> findResponsibleNodes(ClusterMetadata metadata) {
+        Set<String> liveNodes = metadata.getNodes().stream()
+                .filter(node -> node.isLive() && node.descriptor().hasDataRole())
+                .map(NodeMetadata::name)
+                .collect(Collectors.toSet());
+        reportsByNode.keySet().retainAll(liveNodes);
+        Set<Set<String>> links = new HashSet<>();
+        reportsByNode.forEach((nodeName, reports) -> reports.confirmedPeers().stream()
+                .filter(peer -> liveNodes.contains(peer) && !peer.equals(nodeName))
+                .forEach(peer -> links.add(Set.of(nodeName, peer))));
+        Set<String> responsibleNodes = new HashSet<>();
+        while (!links.isEmpty()) {
+            String nodeName = findNodeWithMostLinks(links, metadata);
+            responsibleNodes.add(nodeName);
+            links.removeIf(link -> link.contains(nodeName));
+        }
+        return 2 * responsibleNodes.size() < liveNodes.size() ? responsibleNodes : Set.of();
+    }
+
+    private static String findNodeWithMostLinks(Set<Set<String>> links, ClusterMetadata metadata) {
+        Map<String, Long> linkCounts = links.stream()
+                .flatMap(Set::stream)
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+        return Collections.max(
+                linkCounts.keySet(),
+                Comparator.comparing((String nodeName) -> linkCounts.getOrDefault(nodeName, 0L))
+                        .thenComparing(nodeName -> metadata.getNode(nodeName).linksImpaired())
+                        .thenComparing(Comparator.naturalOrder()));
+    }
+}

@@ -1,0 +1,68 @@
+package io.seqstore.node.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LinkMonitorTest {
+    private final List<CompletableFuture<String>> pings = new ArrayList<>();
+    private long nowMillis;
+    private final LinkMonitor monitor = new LinkMonitor(
+            _ -> {
+                pings.add(new CompletableFuture<>());
+                return pings.getLast();
+            },
+            () -> nowMillis);
+
+    @BeforeEach
+    void sendFirstPing() {
+        monitor.watchNode("peer");
+        monitor.pingNodes(_ -> true);
+    }
+
+    @Test
+    void slowLinkIsImpairedUntilOneAnswerIsFast() {
+        answerPings(14, 200);
+        assertThat(monitor.getSlowPeers()).containsExactly("peer");
+        assertThat(monitor.getImpairedPeers()).isEmpty();
+        answerPings(1, 200);
+        assertThat(monitor.getImpairedPeers()).containsExactly("peer");
+
+        answerPings(1, 100);
+        assertThat(monitor.getSlowPeers()).isEmpty();
+        assertThat(monitor.getImpairedPeers()).isEmpty();
+        assertThat(pings).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void oneLongPauseImpairsNoLink() {
+        answerPings(1, 10_000);
+        assertThat(monitor.getImpairedPeers()).isEmpty();
+    }
+
+    @Test
+    void refusedConnectionsImpairTheLinkUntilTheNodeIsAbsent() {
+        for (int pingCount = 0; pingCount < 12; pingCount++) {
+            pings.getLast().completeExceptionally(new IOException("connection refused"));
+            nowMillis += 250;
+            monitor.pingNodes(_ -> true);
+        }
+        assertThat(monitor.getImpairedPeers()).containsExactly("peer");
+
+        monitor.pingNodes(_ -> false);
+        assertThat(monitor.getImpairedPeers()).isEmpty();
+    }
+
+    private void answerPings(int pingCount, long roundTripMillis) {
+        for (int pingNumber = 0; pingNumber < pingCount; pingNumber++) {
+            nowMillis += roundTripMillis;
+            pings.getLast().complete("");
+            monitor.pingNodes(_ -> true);
+        }
+    }
+}

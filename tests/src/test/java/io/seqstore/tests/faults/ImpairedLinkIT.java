@@ -1,0 +1,46 @@
+package io.seqstore.tests.faults;
+
+import static io.seqstore.tests.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.workload.WorkloadOptions;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A node that reaches the controllers, but none of its replication peers. */
+class ImpairedLinkIT {
+    @Test
+    void nodeWithBrokenPeerLinksGetsNoNewCopies() throws Exception {
+        try (FaultScenario scenario =
+                FaultScenario.start(TestCluster.builder(4).withDedicatedControllers(), new WorkloadOptions())) {
+            String impairedNode = scenario.cluster.findPrimaryNode(FaultScenario.LOGS, 0);
+            String[] peers = scenario.getDataNodesExcept(impairedNode);
+            JsonClient client = scenario.cluster.getClient(peers[0]);
+            scenario.blockBothWays(impairedNode, peers);
+            waitUntil(
+                    "the allocation explanation names the links",
+                    () -> client.post(
+                                    "/_cluster/allocation/explain",
+                                    Map.of("index", FaultScenario.LOGS, "shard", 0, "primary", false))
+                            .requireSuccess()
+                            .toString()
+                            .contains("links to its peers are slow or broken"));
+
+            client.put("/created-later", Map.of("settings", Map.of("number_of_shards", 8)))
+                    .requireSuccess();
+            assertThat(client.get("/_cat/shards/created-later?format=json")
+                            .requireSuccess()
+                            .findValuesAsText("node"))
+                    .hasSize(24)
+                    .containsOnly(peers);
+
+            // This index is green only once the node is eligible again.
+            client.put("/on-every-node", Map.of("settings", Map.of("number_of_replicas", 3)))
+                    .requireSuccess();
+            scenario.recoverCluster();
+            scenario.checkPromises();
+        }
+    }
+}

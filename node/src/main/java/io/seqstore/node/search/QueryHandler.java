@@ -10,7 +10,6 @@ import io.seqstore.search.execution.QueryPhase;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.fetch.HitRenderer;
-import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.Hit;
@@ -91,8 +90,8 @@ final class QueryHandler {
             BiConsumer<Hit, byte[]> consumer) {
         ShardView shard =
                 requireNonNull(context.viewsByShardIndex.get(hits.getFirst().shardIndex()));
-        try (QueryContext queryContext = new QueryContext(
-                shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task, new FieldErrors())) {
+        try (QueryContext queryContext =
+                new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
             new HitRenderer(source.fetchOptions(), source.query(), source.order(), queryContext)
                     .renderHits(hits, shard::loadDocuments, consumer);
         } catch (IOException e) {

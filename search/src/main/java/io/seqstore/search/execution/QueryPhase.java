@@ -7,7 +7,6 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.ShardAggregator;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
-import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.Hit;
@@ -45,8 +44,7 @@ public final class QueryPhase {
             Supplier<List<String>> indexNames,
             Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
-        try (QueryContext context =
-                new QueryContext(view, index, indexNames, source.nowMillis(), task, new FieldErrors())) {
+        try (QueryContext context = new QueryContext(view, index, indexNames, source.nowMillis(), task)) {
             ShardAggregator aggregator =
                     new ShardAggregator(source.aggregations(), context, shardIndex, documentLoader);
             HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);

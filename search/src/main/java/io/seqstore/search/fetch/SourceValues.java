@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,7 +18,7 @@ final class SourceValues {
     SourceValues(SearchField field, FieldCatalog catalog) {
         mapping = field.getMapping();
         String name = field.getName();
-        String parentName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+        String parentName = Mapping.getParentPath(name);
         boolean isMultiField = catalog.getVariants(parentName).stream()
                 .anyMatch(parent -> parent.multiFields().contains(mapping));
         String path = isMultiField ? parentName : name;

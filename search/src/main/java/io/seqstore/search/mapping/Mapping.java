@@ -213,7 +213,7 @@ public final class Mapping {
         return path.chars().filter(character -> character == '.').count() >= MAX_DEPTH;
     }
 
-    private static String getParentPath(String path) {
+    public static String getParentPath(String path) {
         return path.substring(0, Math.max(0, path.lastIndexOf('.')));
     }
 

@@ -33,7 +33,7 @@ public final class QueryContext implements AutoCloseable {
     private final Supplier<List<String>> indexNames;
     private final long nowMillis;
     private final SearchTask task;
-    private final FieldErrors fieldErrors;
+    private final FieldErrors fieldErrors = new FieldErrors();
     private int clauseCount;
 
     /** Whether creating a scorer enumerates terms, which can cost far more than using it. */
@@ -45,18 +45,12 @@ public final class QueryContext implements AutoCloseable {
     private @Nullable DocumentBatch scratchBatch;
 
     public QueryContext(
-            SearchView view,
-            IndexMetadata index,
-            Supplier<List<String>> indexNames,
-            long nowMillis,
-            SearchTask task,
-            FieldErrors fieldErrors) {
+            SearchView view, IndexMetadata index, Supplier<List<String>> indexNames, long nowMillis, SearchTask task) {
         this.view = view;
         this.index = index;
         this.indexNames = indexNames;
         this.nowMillis = nowMillis;
         this.task = task;
-        this.fieldErrors = fieldErrors;
     }
 
     /** Call before allocating. A negative {@code byteCount} makes room for later allocations. */

@@ -4,19 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.common.metadata.IndexSettings;
-import io.seqstore.common.metadata.MappingVersion;
-import io.seqstore.search.aggregation.RenderContext;
-import io.seqstore.search.fetch.RawJson;
-import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,84 +17,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class QueryPhaseTest {
-    private static final long BUDGET_BYTES = 10 << 20;
-
-    @TempDir
-    Path directory;
-
-    private final List<TestIndex> shards = new ArrayList<>();
-    private final SearchTask.Budget budget = new SearchTask.Budget(BUDGET_BYTES);
-
-    private IndexMetadata indexMetadata = createIndexMetadata(Map.of());
-
-    private static IndexMetadata createIndexMetadata(Map<String, String> settings) {
-        return new IndexMetadata(1, "logs", 0, IndexSettings.parse(settings), List.of(new MappingVersion("{}", 1000)));
-    }
-
-    @AfterEach
-    void closeShards() throws IOException {
-        for (TestIndex shard : shards) {
-            shard.close();
-        }
-        assertThat(budget.getReservedBytes()).isZero();
-    }
-
-    private TestIndex addShard(String... documents) throws IOException {
-        TestIndex shard = new TestIndex(directory.resolve("shard-" + shards.size()), "{}");
-        shards.add(shard);
-        for (int index = 0; index < documents.length; index++) {
-            shard.index("id-" + index, documents[index].replace('\'', '"'));
-        }
-        return shard;
-    }
-
-    private QueryResult runSearch(String body) throws IOException {
-        return runSearch(body, new SearchTask(budget, Duration.ofMinutes(1)));
-    }
-
-    private QueryResult runSearch(String body, SearchTask task) throws IOException {
-        try (task) {
-            QueryPhase phase =
-                    new QueryPhase(SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0), null, task);
-            for (int index = 0; index < shards.size(); index++) {
-                try (SearchView view = shards.get(index).acquireView()) {
-                    phase.searchShard(index, view, indexMetadata, () -> List.of(indexMetadata.name()), _ -> {
-                        throw new AssertionError("no request of this test renders hits");
-                    });
-                }
-            }
-            phase.getResult().getFieldErrors().throwFirstError();
-            return phase.getResult();
-        }
-    }
-
-    private JsonNode runAggregation(String query, String aggregation) throws IOException {
-        return renderAggregations(runSearch("{'size':0,'query':" + query + ",'aggs':{'result':" + aggregation + "}}"))
-                .get("result");
-    }
-
-    private static JsonNode renderAggregations(QueryResult result) throws IOException {
-        return Json.MAPPER.readTree(RawJson.renderObject(
-                new SearchTask(new SearchTask.Budget(BUDGET_BYTES), Duration.ofMinutes(1)),
-                generator -> result.getAggregations().renderFields(new RenderContext(generator, false))));
-    }
-
-    private Map<String, Long> countBuckets(String query, String aggregation) throws IOException {
-        return runAggregation(query, aggregation)
-                .get("buckets")
-                .valueStream()
-                .collect(Collectors.toMap(
-                        bucket -> bucket.get("key").asText(),
-                        bucket -> bucket.get("doc_count").asLong()));
-    }
-
+class QueryPhaseTest extends LocalSearchTestBase {
     @Test
     void combinesShardsWhoseDynamicTypesDiffer() throws IOException {
         addShard("{'value':1}", "{'value':2.5}");

@@ -9,7 +9,6 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
-import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
@@ -48,7 +47,7 @@ class HitFieldsTest {
             shard.index("a", SOURCE);
             try (SearchView view = shard.acquireView();
                     SearchTask task = new SearchTask(new SearchTask.Budget(10 << 20), Duration.ofMinutes(1));
-                    QueryContext context = new QueryContext(view, INDEX, List::of, 0, task, new FieldErrors())) {
+                    QueryContext context = new QueryContext(view, INDEX, List::of, 0, task)) {
                 JsonNode fields = new HitFields(options, context).readFields(0, Json.MAPPER.readTree(SOURCE));
 
                 assertThat(fields.toString()).isEqualTo(expectedJson);

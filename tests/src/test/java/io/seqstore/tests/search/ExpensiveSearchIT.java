@@ -19,11 +19,13 @@ import org.junit.jupiter.api.Test;
 
 /** Other requests while searches occupy all search threads of a node. */
 class ExpensiveSearchIT {
-    /** Compares each document with 20,000 ranges. */
-    private static final String EXPENSIVE_BODY = IntStream.range(0, 20_000)
+    /** Compares each document with 5,000 ranges, and passes it to a metric in each. */
+    private static final String EXPENSIVE_BODY = IntStream.range(0, 5_000)
             .mapToObj(index -> "{\"from\":" + index + "}")
             .collect(Collectors.joining(
-                    ",", "{\"size\":0,\"aggs\":{\"a\":{\"range\":{\"field\":\"number\",\"ranges\":[", "]}}}}"));
+                    ",",
+                    "{\"size\":0,\"aggs\":{\"a\":{\"range\":{\"field\":\"number\",\"ranges\":[",
+                    "]},\"aggs\":{\"b\":{\"sum\":{\"field\":\"number\"}}}}}}"));
 
     private static TestCluster cluster;
     private static JsonClient client;
@@ -46,6 +48,29 @@ class ExpensiveSearchIT {
                         Thread::startVirtualThread))
                 .limit(searchCount)
                 .toList();
+    }
+
+    @Test
+    void acknowledgesWritesWhileSearchesAreQueued() {
+        int searchCount = 16;
+        Polling.waitUntil("20 writes complete while more searches are open than there are threads", () -> {
+            double scrollCount = readOpenContextCount();
+            List<CompletableFuture<JsonResponse>> searches = startSearches(searchCount, "4s");
+            Polling.waitUntil(
+                    "the searches are queued",
+                    () -> searches.stream().allMatch(CompletableFuture::isDone)
+                            || readOpenContextCount() > scrollCount + 2);
+            for (int index = 0; index < 20; index++) {
+                client.post("/logs/_doc?refresh=true", "{}").requireSuccess();
+            }
+            boolean areSearchesQueued = readOpenContextCount() > scrollCount + 2;
+            searches.forEach(CompletableFuture::join);
+            return areSearchesQueued;
+        });
+    }
+
+    private static double readOpenContextCount() {
+        return SearchMemoryIT.readMetric(client, "seqstore_search_open_contexts");
     }
 
     @Test

@@ -286,6 +286,13 @@ final class FaultScenario implements AutoCloseable {
         }
     }
 
+    void delayOneWay(String source, long delayMillis, String... destinations) throws IOException {
+        logStep("delay " + source + " -> " + List.of(destinations) + " by " + delayMillis + " ms");
+        for (String destination : destinations) {
+            network.delayOneWay(source, destination, delayMillis);
+        }
+    }
+
     /** Clients still reach the node. */
     void isolateNode(String name) throws IOException {
         blockBothWays(

@@ -9,8 +9,21 @@ import io.seqstore.tests.workload.WorkloadOptions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A node that reaches the controllers, but none of its replication peers. */
+/** A node that reaches the controllers, but whose links to its replication peers are slow or broken. */
 class ImpairedLinkIT {
+    @Test
+    void nodeBehindSlowLinksLeavesEveryInSyncSetUntilTheyRecover() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            String slowNode = scenario.findPrimaryNode();
+            String[] peers = scenario.getDataNodesExcept(slowNode);
+            scenario.delayOneWay(slowNode, 250, peers);
+            scenario.waitUntilOutOfSync(slowNode, peers[0]);
+            scenario.waitForWrites();
+            scenario.recoverCluster();
+            scenario.checkPromises();
+        }
+    }
+
     @Test
     void nodeWithBrokenPeerLinksGetsNoNewCopies() throws Exception {
         try (FaultScenario scenario =

@@ -11,10 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Partitions nodes without privileges, Raft traffic included. Each node gets a hosts file that resolves every peer to
@@ -27,6 +29,7 @@ public final class ProxyNetwork implements Closeable {
     private record Direction(String source, String destination) {}
 
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
+    private final Map<Direction, Long> delayMillisByDirection = new ConcurrentHashMap<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -53,7 +56,13 @@ public final class ProxyNetwork implements Closeable {
         blockedDirections.add(new Direction(source, destination));
     }
 
+    /** Holds the bytes of one direction for {@code delayMillis} after the first arrives, then forwards them together. */
+    public void delayOneWay(String source, String destination, long delayMillis) {
+        delayMillisByDirection.put(new Direction(source, destination), delayMillis);
+    }
+
     public void unblockAll() {
+        delayMillisByDirection.clear();
         blockedDirections.clear();
     }
 
@@ -92,7 +101,14 @@ public final class ProxyNetwork implements Closeable {
             output.setTcpNoDelay(true);
             for (int length; (length = input.getInputStream().read(buffer)) >= 0; ) {
                 waitUntilUnblocked(direction);
+                long delayMillis = delayMillisByDirection.getOrDefault(direction, 0L);
+                TimeUnit.MILLISECONDS.sleep(delayMillis);
                 output.getOutputStream().write(buffer, 0, length);
+                if (delayMillis > 0) {
+                    output.getOutputStream()
+                            .write(input.getInputStream()
+                                    .readNBytes(input.getInputStream().available()));
+                }
             }
         } catch (IOException exception) {
             // A reset is forwarded like a close.

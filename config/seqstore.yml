@@ -1,4 +1,4 @@
-# Node settings for "seqstore server --config". docs/operations.md lists all of them.
+# Node settings for "seqstore server --config". docs/operations.md describes them.
 # With nothing set, the node is a single-node cluster on 127.0.0.1:9200.
 
 # Nodes with different cluster names refuse each other. Each node needs its own name.

@@ -1,6 +1,6 @@
 package io.seqstore.node.shard;
 
-/** The transport message types of data nodes. */
+/** The transport message types of data nodes. Searches use the numbers from 100, and the catalog 120. */
 public final class MessageTypes {
     public static final int REPLICATION = 40;
     public static final int WRITE = 41;
@@ -16,6 +16,9 @@ public final class MessageTypes {
     public static final int SEGMENT_CHUNK = 92;
     public static final int BUILD_RANGE = 93;
     public static final int OFFER_REQUEST = 94;
+    public static final int NODE_STATISTICS = 121;
+    public static final int SNAPSHOT_SHARD = 140;
+    public static final int RESTORE_SHARD = 141;
 
     private MessageTypes() {}
 }

@@ -4,12 +4,12 @@ import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Operation;
-import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.ReadRouter;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
+import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.History;
@@ -29,8 +29,6 @@ import java.util.function.Supplier;
 
 /** Runs the snapshot or the restore of each shard on a node that holds a copy of it. */
 final class ShardTasks {
-    private static final int SNAPSHOT_MESSAGE = 140;
-    private static final int RESTORE_MESSAGE = 141;
     private static final Duration TASK_TIMEOUT = Duration.ofHours(24);
     private static final long LIVENESS_CHECK_MILLIS = 5000;
     private static final int CONCURRENT_TASK_COUNT = 2;
@@ -57,8 +55,8 @@ final class ShardTasks {
         this.peers = peers;
         this.copies = copies;
         this.allowedRoots = allowedRoots;
-        registerHandler(SNAPSHOT_MESSAGE, task -> () -> writeIncrement(task));
-        registerHandler(RESTORE_MESSAGE, task -> () -> {
+        registerHandler(MessageTypes.SNAPSHOT_SHARD, task -> () -> writeIncrement(task));
+        registerHandler(MessageTypes.RESTORE_SHARD, task -> () -> {
             new ShardRestore(peers, writeService, task.shardId)
                     .restoreDocuments(Repository.open(allowedRoots, task.location), task.shard);
             return task.shard;
@@ -67,11 +65,11 @@ final class ShardTasks {
 
     /** Extends {@code previous} to cover every write acknowledged before this call. */
     CompletableFuture<Snapshot.Shard> snapshotShard(Repository repository, ShardId shardId, Snapshot.Shard previous) {
-        return sendTask(SNAPSHOT_MESSAGE, new Task(repository.getLocation(), shardId, previous));
+        return sendTask(MessageTypes.SNAPSHOT_SHARD, new Task(repository.getLocation(), shardId, previous));
     }
 
     CompletableFuture<Snapshot.Shard> restoreShard(Repository repository, ShardId shardId, Snapshot.Shard shard) {
-        return sendTask(RESTORE_MESSAGE, new Task(repository.getLocation(), shardId, shard));
+        return sendTask(MessageTypes.RESTORE_SHARD, new Task(repository.getLocation(), shardId, shard));
     }
 
     /** Both tasks can be repeated. The router's retry period may be over when a long task fails, so it gets a second one. */
@@ -93,8 +91,7 @@ final class ShardTasks {
     private void failIfNodeLeaves(CompletableFuture<?> response, String nodeName) {
         CompletableFuture.delayedExecutor(LIVENESS_CHECK_MILLIS, TimeUnit.MILLISECONDS)
                 .execute(() -> {
-                    NodeMetadata node = peers.getMetadata().findNode(nodeName);
-                    if (node == null || !node.isReachable()) {
+                    if (!peers.isReachable(nodeName)) {
                         response.completeExceptionally(
                                 StoreException.ofUnavailableShard("node [" + nodeName + "] left the cluster"));
                     } else if (!response.isDone()) {

@@ -10,6 +10,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.Node;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.shard.Futures;
+import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.rest.http.HttpStatistics;
 import io.seqstore.transport.Lane;
 import java.io.File;
@@ -27,7 +28,6 @@ import java.util.concurrent.TimeUnit;
 public final class NodeStatistics {
     static final List<String> SECTIONS = List.of("indices", "process", "jvm", "os", "fs", "http");
 
-    private static final int STATISTICS_MESSAGE = 121;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private final Node node;
@@ -38,7 +38,7 @@ public final class NodeStatistics {
         this.http = http;
         node.getTransport()
                 .registerHandler(
-                        STATISTICS_MESSAGE,
+                        MessageTypes.NODE_STATISTICS,
                         message -> message.respondWhenComplete(node.getAdminService()
                                 .getLocalCopyStatistics()
                                 .thenApplyAsync(
@@ -56,7 +56,7 @@ public final class NodeStatistics {
                                 .request(
                                         peer.transportEndpoint(),
                                         Lane.SEARCH,
-                                        STATISTICS_MESSAGE,
+                                        MessageTypes.NODE_STATISTICS,
                                         new WireWriter(),
                                         REQUEST_TIMEOUT)
                                 .thenApply(reader -> Map.entry(peer.name(), reader.readString())))

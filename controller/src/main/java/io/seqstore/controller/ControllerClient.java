@@ -141,17 +141,13 @@ public final class ControllerClient implements AutoCloseable {
                 roles.contains("data"));
         long processId = ThreadLocalRandom.current().nextLong();
         long startPosition = logPosition.getAsLong();
-        return attemptRegistration(metadata -> Command.RegisterNode.of(
-                        descriptor,
-                        metadata.findNode(nodeName),
-                        processId,
-                        diskId,
-                        incarnationFile.getIncarnation(),
-                        startPosition))
+        return attemptRegistration(metadata -> {
+ NodeMetadata previous = metadata.findNode(nodeName);
+ return new Command.RegisterNode(descriptor, previous == null ? 0 : previous.incarnation(), processId, diskId, incarnationFile.getIncarnation(), startPosition); })
                 .thenApplyAsync(
                         committed -> {
                             incarnationFile.recordIncarnation(
-                                    committed.metadata.getNode(nodeName).oldestTrustedIncarnation());
+                                    committed.value);
                             return adoptIncarnation(committed.value);
                         },
                         diskExecutor);

@@ -1,5 +1,7 @@
 package io.seqstore.controller.protocol;
 
+import io.seqstore.storage.io.DiskFile;
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.wire.WireReader;
@@ -22,7 +24,15 @@ public final class StateFile {
         FileFormat.CLUSTER_STATE.writeFile(DISK, path, payloadEncoder);
     }
 
-    public static void syncDirectory(Path directory) throws IOException {
+    /** Replaces a payload with one of the same length. It needs no free space, but is atomic only if the disk's sectors are. */
+public static void overwriteFile(Path path, Consumer<WireWriter> payloadEncoder) throws IOException {
+try (DiskFile file = DISK.openForWrite(path)) {
+file.write(0, ByteBuffer.wrap(FileFormat.CLUSTER_STATE.encodeContent(payloadEncoder)));
+file.sync();
+}
+}
+
+public static void syncDirectory(Path directory) throws IOException {
         DISK.syncDirectory(directory);
     }
 

@@ -30,9 +30,8 @@ public sealed interface Command {
                         NodeDescriptor.readFrom(reader),
                         reader.readVarLong(),
                         reader.readLong(),
-                        reader.readString(),
-                        reader.readLong());
-            case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
+                        reader.readString(), reader.readVarLong(), reader.readLong());
+ case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
             case 4 -> new RecordLogPosition(reader.readString(), reader.readVarLong(), reader.readLong());
             case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
             case 6 -> new ReportCopy(CopyReport.readFrom(reader));
@@ -72,41 +71,15 @@ public sealed interface Command {
      *     dead process.
      * @param processId random per process; identifies a retry
      * @param diskId random per data directory
+     * @param diskIncarnation the last incarnation that ran on the disk. Each one records itself there before it sends anything.
      * @param logPosition the durable log position before this process appended anything
      */
-    record RegisterNode(
-            NodeDescriptor descriptor, long previousIncarnation, long processId, String diskId, long logPosition)
-            implements Command {
-        /** The position of a disk that is known to be old. */
-        public static final long OLD_DISK_POSITION = -1;
-
-        /**
-         * Registers the successor of {@code previous}.
-         *
-         * @param diskIncarnation the incarnation recorded on the disk. A disk from before the node last returned to an old
-         *     image belongs to an abandoned log, whose positions can exceed the current ones.
-         */
-        public static RegisterNode of(
-                NodeDescriptor descriptor,
-                @Nullable NodeMetadata previous,
-                long processId,
-                String diskId,
-                long diskIncarnation,
-                long logPosition) {
-            boolean abandoned = previous != null && diskIncarnation < previous.oldestTrustedIncarnation();
-            return new RegisterNode(
-                    descriptor,
-                    previous == null ? 0 : previous.incarnation(),
-                    processId,
-                    diskId,
-                    abandoned ? OLD_DISK_POSITION : logPosition);
-        }
-
+    record RegisterNode(NodeDescriptor descriptor, long previousIncarnation, long processId, String diskId, long diskIncarnation, long logPosition) implements Command {
         @Override
         public void writeTo(WireWriter writer) {
             descriptor.writeTo(writer.writeByte(2));
             writer.writeVarLong(previousIncarnation).writeLong(processId);
-            writer.writeString(diskId).writeLong(logPosition);
+            writer.writeString(diskId).writeVarLong(diskIncarnation).writeLong(logPosition);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.seqstore.controller.state;
 
+import io.seqstore.common.metadata.InSyncCopy;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -19,15 +21,16 @@ import java.util.function.UnaryOperator;
 
 /** Assigns incarnations, and detects empty and old disks from the log positions that nodes have reported. */
 final class NodeRegistry {
-    private record Registration(String nodeName, long processId, String diskId, long logPosition) {
+    /** {@code reportingIncarnation} is the last one whose log position was recorded from a heartbeat, or 0. */
+private record Registration(String nodeName, long processId, String diskId, long reportingIncarnation, long logPosition) {
         static Registration readFrom(WireReader reader) {
-            return new Registration(reader.readString(), reader.readLong(), reader.readString(), reader.readLong());
+            return new Registration(reader.readString(), reader.readLong(), reader.readString(), reader.readVarLong(), reader.readLong());
         }
 
         void writeTo(WireWriter writer) {
             writer.writeString(nodeName)
                     .writeLong(processId)
-                    .writeString(diskId)
+                    .writeString(diskId).writeVarLong(reportingIncarnation)
                     .writeLong(logPosition);
         }
     }
@@ -60,7 +63,7 @@ final class NodeRegistry {
                         "node.name [" + name + "] is in use by the node at " + node.transportEndpoint());
             }
             if (sameDisk
-                    && command.logPosition() != Command.RegisterNode.OLD_DISK_POSITION
+                    && command.diskIncarnation() >= findExpectedDiskIncarnation(node, previous)
                     && command.logPosition() >= previous.logPosition) {
                 oldestTrustedIncarnation = node.oldestTrustedIncarnation();
             }
@@ -71,7 +74,7 @@ final class NodeRegistry {
             }
         }
         lastIncarnation = incarnation;
-        registrations.put(name, new Registration(name, command.processId(), command.diskId(), command.logPosition()));
+        registrations.put(name, new Registration(name, command.processId(), command.diskId(), previous == null ? 0 : previous.reportingIncarnation, command.logPosition()));
         editor.putNode(new NodeMetadata(
                 command.descriptor(),
                 incarnation,
@@ -83,6 +86,18 @@ final class NodeRegistry {
                 false));
         resetCopies(name, oldestTrustedIncarnation == incarnation);
         return incarnation;
+    }
+
+    /**
+     * Returns the last incarnation that the disk must have recorded. Log positions are comparable only within one: an image
+     * from an earlier one can hold records that the disk then lost, at positions that were used again.
+     */
+    private long findExpectedDiskIncarnation(NodeMetadata node, Registration registration) {
+        return editor.getPlacement().getShardIds(node.name()).stream()
+                .map(shardId -> editor.getMetadata().getShard(shardId).findInSyncCopy(node.name()))
+                .filter(Objects::nonNull)
+                .mapToLong(InSyncCopy::incarnation)
+                .reduce(Math.max(node.oldestTrustedIncarnation(), registration.reportingIncarnation), Math::max);
     }
 
     /** After a restart, the copy's next report decides whether it is usable. */
@@ -120,8 +135,7 @@ final class NodeRegistry {
                     (name, previous) -> new Registration(
                             name,
                             previous.processId,
-                            previous.diskId,
-                            Math.max(previous.logPosition, command.logPosition())));
+                            previous.diskId, command.incarnation(), Math.max(previous.logPosition, command.logPosition())));
         }
     }
 

@@ -22,7 +22,7 @@ class FailureDetectorTest {
         for (String name : List.of("a", "b", "c")) {
             var descriptor =
                     new NodeDescriptor(name, "rack", name, new Endpoint(name, 1), new Endpoint(name, 2), false, true);
-            state.applyCommands(1, List.of(new Command.RegisterNode(descriptor, 0, 1, "disk", 0)));
+            state.applyCommands(1, List.of(new Command.RegisterNode(descriptor, 0, 1, "disk", 0, 0)));
         }
         advanceTime(1_000, "a", "b", "c");
     }

@@ -117,8 +117,8 @@ final class ModelCluster {
         NodeMetadata node = getMetadata().findNode(name);
         var descriptor =
                 new NodeDescriptor(name, rack, name, new Endpoint(name, 9300), new Endpoint(name, 9200), false, true);
-        return new Command.RegisterNode(
-                descriptor, node == null ? 0 : node.incarnation(), ++lastUniqueId, diskId, logPosition);
+        long previousIncarnation = node == null ? 0 : node.incarnation();
+return new Command.RegisterNode(descriptor, previousIncarnation, ++lastUniqueId, diskId, previousIncarnation, logPosition);
     }
 
     void restartNode(String name, String diskId, long logPosition) {

@@ -199,10 +199,9 @@ public final class NodeProcess {
         String name = node.getName();
         SimulatedController controller = cluster.getController();
         NodeMetadata previous = controller.getMetadata().findNode(name);
-        Command command = Command.RegisterNode.of(
+        Command command = new Command.RegisterNode(
                 new NodeDescriptor(name, name, name, UNUSED_ENDPOINT, UNUSED_ENDPOINT, false, true),
-                previous,
-                processId,
+                previous == null ? 0 : previous.incarnation(), processId,
                 diskId,
                 node.getDiskIncarnation(),
                 reportedPosition);
@@ -224,7 +223,7 @@ public final class NodeProcess {
     private void startHost(long registeredIncarnation, ClusterMetadata current) {
         if (host == null && isRunning()) {
             incarnation = registeredIncarnation;
-            node.setDiskIncarnation(current.getNode(node.getName()).oldestTrustedIncarnation());
+            node.setDiskIncarnation(registeredIncarnation);
             host = new ShardHost(
                     new HostConfig(
                             node.getName(),

@@ -123,8 +123,9 @@ enum Mutation {
             "log/CopyLog", "persistedTerm = -1;", "", "RetentionScenarioTest#imageFromBeforeAFileCopyIsNotPromoted"),
     TRUST_OLD_DISK("state/NodeRegistry", "&& command.logPosition() >= previous.logPosition", ""),
     TRUST_ABANDONED_DISK(
-            "state/Command", "abandoned ?", "false ?", "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),
-    NO_COMPARE_AND_SET("state/ShardController", "|| shard.inSyncVersion() != request.inSyncVersion()", ""),
+            "state/NodeRegistry", "&& command.diskIncarnation() >= findExpectedDiskIncarnation(node, previous)", "", "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),
+    TRUST_IMAGE_OF_EARLIER_INCARNATION("state/NodeRegistry", "findExpectedDiskIncarnation(node, previous)", "node.oldestTrustedIncarnation()", "RestartScenarioTest#imageWithRecordsThatTheDiskLostIsNotPromoted"),
+NO_COMPARE_AND_SET("state/ShardController", "|| shard.inSyncVersion() != request.inSyncVersion()", ""),
     ADMIT_UNASSIGNED_COPY("state/CopyPlanner", "shard.withInSyncCopies(shard.inSyncCopies())", "shard");
 
     private final String className;

@@ -1,5 +1,7 @@
 package io.seqstore.simulator.scenario;
 
+import io.seqstore.common.batch.WriteItem;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
@@ -76,7 +78,33 @@ class RestartScenarioTest extends Scenario {
     }
 
     @Test
-    void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
+void imageWithRecordsThatTheDiskLostIsNotPromoted() {
+replicaA.saveDiskImage();
+network.holdMessages(envelope -> envelope.sender().equals(replicaA.getName()) || envelope.receiver().equals(replicaB.getName()));
+sendWrite(Collections.nCopies(100, WriteItem.GENERATED));
+scheduler.runFor(20);
+replicaA.saveDiskImage();
+blockClients();
+cluster.getNodes().forEach(SimulatedNode::cutPower);
+network.stopHolding();
+// The first image stands for a disk that lost the unacknowledged batch with its power.
+replicaA.restoreDiskImage(false);
+List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
+scheduler.runFor(20_000);
+network.unblockAllLinks();
+long seqNo = indexDocument("a").getSeqNo(0);
+
+replicaB.cutPower();
+replicaA.restoreDiskImage(true);
+replicaA.startProcess();
+scheduler.runFor(20_000);
+assertThat(getStatus(replicaA).primary()).isFalse();
+cluster.getNodes().forEach(SimulatedNode::startProcess);
+assertSeqNoOnAllCopies("a", seqNo);
+}
+
+@Test
+void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
         cluster.getModel(shardId).abandonHistory();
         restartAloneFromOldImage(false);
         replicaB.startProcess();

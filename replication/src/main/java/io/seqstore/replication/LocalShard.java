@@ -1,5 +1,6 @@
 package io.seqstore.replication;
 
+import io.seqstore.replication.log.CopyLog;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
@@ -147,6 +148,9 @@ final class LocalShard implements CopyExecutor {
     }
 
     void flush() {
+if (state instanceof Failed failed && failed.corrupt() && isForcedPrimary(failed.copy().getContext().getLog())) {
+discardFiles("the copy is corrupt");
+}
         if (state instanceof Open open) {
             runGuarded(open.copy()::flush);
         } else if (backgroundTaskCount == 0 && host.getNowMillis() >= nextFileOperationMillis) {
@@ -231,7 +235,13 @@ final class LocalShard implements CopyExecutor {
         }
     }
 
-    private void discardFiles(String reason) {
+    /** Returns whether an operator has accepted data loss to promote this copy, which no other primary could rebuild. */
+private boolean isForcedPrimary(CopyLog log) {
+HostConfig config = host.getConfig();
+return shard != null && shard.historyId() != log.getHistoryId() && shard.isPrimary(config.nodeName(), config.incarnation());
+}
+
+private void discardFiles(String reason) {
         CopyStatus status = getStatus();
         if (state instanceof Open open) {
             open.copy().close(reason);
@@ -293,8 +303,9 @@ final class LocalShard implements CopyExecutor {
         boolean awaitingRemoval = current.findInSyncCopy(config.nodeName()) != null
                 && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
         boolean reported = reportedInSyncVersion == current.inSyncVersion() && reportedUsable == usable;
-        if (reported
-                || ((isAbsent() || state instanceof Obsolete) && mayCreateFiles(current))
+        // The controller replaces an unusable copy of a new shard, which would not help against a failed disk.
+boolean awaitingRestart = current.primaryTerm() == 0 && state instanceof Failed failed && !failed.corrupt();
+if (reported || awaitingRestart || ((isAbsent() || state instanceof Obsolete) && mayCreateFiles(current))
                 || (current.primaryNode() != null && !awaitingRemoval)) {
             return;
         }

@@ -6,7 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
-import io.seqstore.common.metadata.AssignedCopy;
+
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.CopyStatus;
@@ -113,21 +113,17 @@ final class LivenessCheck {
     /** Acts as the operator: restarts the failed copies, and forces a promotion if every in-sync disk is gone. */
     private void repairShardWithoutPrimary(ShardId shardId) {
         ShardMetadata shard = cluster.getShard(shardId);
-        if (cluster.getController().getMetadata().hasStartedPrimary(shard)) {
+        if (shard.primaryTerm() == 0 || cluster.getController().getMetadata().hasStartedPrimary(shard)) {
             return;
         }
         for (SimulatedNode node : cluster.getNodes()) {
             CopyStatus status = cluster.findStatus(node.getName(), shardId);
-            AssignedCopy assigned = shard.findAssignedCopy(node.getName());
-            boolean markedFailed = assigned != null && assigned.failed();
-            if (status != null
-                    && (status.failure() != null
-                            || (markedFailed && node.getProcess().areFailuresExpected()))) {
+            if (status != null && status.failure() != null) {
                 node.killProcess();
                 node.startProcess();
             }
         }
-        if (shard.primaryTerm() > 0 && !cluster.getChecker().hasSurvivingCopy(shard)) {
+        if (!cluster.getChecker().hasSurvivingCopy(shard)) {
             cluster.getController()
                     .commitCommand(new Command.PromoteStaleCopy(
                             shardId,

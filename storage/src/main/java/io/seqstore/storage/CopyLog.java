@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.replication.range.TermRanges;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
@@ -41,6 +42,7 @@ final class CopyLog {
     private final long creationIncarnation;
     private BatchTail tail;
     private PredecessorRepair repair;
+private TermRanges termRanges;
     private long historyId;
     private long term;
     private long maxSeqNo;
@@ -72,13 +74,14 @@ final class CopyLog {
         maxSeqNo = state.maxSeqNo();
         globalCheckpoint = state.globalCheckpoint();
         retentionFloor = state.retentionFloor();
+termRanges = state.termRanges();
         tail = new BatchTail();
         manifest.tailBatches().forEach(tail::addBatch);
         repair = new PredecessorRepair(globalCheckpoint, this::findVersion);
     }
 
     synchronized CopyState getState() {
-        return new CopyState(copyId, creationIncarnation, historyId, term, maxSeqNo, globalCheckpoint, retentionFloor);
+        return new CopyState(copyId, creationIncarnation, historyId, term, maxSeqNo, globalCheckpoint, retentionFloor, termRanges);
     }
 
     synchronized List<Batch> getTailBatches() {
@@ -120,6 +123,7 @@ final class CopyLog {
         if (checkpoint > globalCheckpoint) {
             for (Batch batch : tail.removeThrough(checkpoint)) {
                 history.addBatch(repair.repairBatch(batch));
+termRanges = termRanges.withBatch(batch);
             }
             maxSeqNo = Math.max(maxSeqNo, checkpoint);
             globalCheckpoint = checkpoint;

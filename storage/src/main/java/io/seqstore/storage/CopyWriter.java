@@ -83,7 +83,7 @@ final class CopyWriter implements Closeable {
     }
 
     /** Atomically replaces the content of the copy with {@code files}, which are synced. */
-    synchronized void installFiles(FileSet files, long checkpoint, long liveDocumentCount, long historyId) {
+    synchronized void installFiles(FileSet files, SnapshotDescriptor descriptor, long historyId) {
         guard.runMutation(() -> {
             CopyState old = log.getState();
             CopyState state = new CopyState(
@@ -91,11 +91,9 @@ final class CopyWriter implements Closeable {
                     old.creationIncarnation(),
                     historyId,
                     old.term(),
-                    Math.max(old.maxSeqNo(), checkpoint),
-                    checkpoint,
-                    -1);
+                    Math.max(old.maxSeqNo(), descriptor.checkpoint()), descriptor.checkpoint(), -1, descriptor.termRanges());
             FaultPoints.hit("file_copy.before_manifest");
-            writeManifest(new Manifest(state, context.wal.getAppendedPosition(), liveDocumentCount, files, List.of()));
+            writeManifest(new Manifest(state, context.wal.getAppendedPosition(), descriptor.liveDocumentCount(), files, List.of()));
             FaultPoints.hit("file_copy.after_manifest");
             List<DataFile> oldFiles = history.getFiles().getFiles();
             appender.close();

@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.replication.range.TermRanges;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireReader;
@@ -33,8 +34,8 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
-                reader.readLong());
-        return new Manifest(
+                reader.readLong(), TermRanges.readFrom(reader));
+return new Manifest(
                 state,
                 reader.readLong(),
                 reader.readLong(),
@@ -49,7 +50,8 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
                     .writeLong(state.creationIncarnation())
                     .writeLong(state.historyId());
             writer.writeLong(state.term()).writeLong(state.maxSeqNo()).writeLong(state.globalCheckpoint());
-            writer.writeLong(state.retentionFloor()).writeLong(walPosition).writeLong(liveDocumentCount);
+            state.termRanges().writeTo(writer.writeLong(state.retentionFloor()));
+writer.writeLong(walPosition).writeLong(liveDocumentCount);
             files.writeTo(writer);
             writer.writeCollection(tailBatches, Batch::writeTo);
         });

@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.replication.range.TermRanges;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.io.CopyDirectory;
@@ -10,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Describes a file copy. Its byte stream is the parts of {@code files}, in order. */
-record SnapshotDescriptor(long checkpoint, long liveDocumentCount, FileSet files) {
+record SnapshotDescriptor(long checkpoint, TermRanges termRanges, long liveDocumentCount, FileSet files) {
     /** The part of the stream that one physical file fills. */
     record Extent(DataFile file, DataFile.Part part, long startOffset) {
         long getEndOffset() {
@@ -20,12 +21,13 @@ record SnapshotDescriptor(long checkpoint, long liveDocumentCount, FileSet files
 
     static SnapshotDescriptor decodeDescriptor(byte[] bytes, CopyDirectory directory) throws IOException {
         WireReader reader = FileFormat.FILE_COPY.decodeContent(bytes, directory.path());
-        return new SnapshotDescriptor(reader.readLong(), reader.readLong(), FileSet.readFrom(reader, directory));
+        return new SnapshotDescriptor(reader.readLong(), TermRanges.readFrom(reader), reader.readLong(), FileSet.readFrom(reader, directory));
     }
 
     byte[] encodeDescriptor() {
         return FileFormat.FILE_COPY.encodeContent(
-                writer -> files.writeTo(writer.writeLong(checkpoint).writeLong(liveDocumentCount)));
+                writer -> { termRanges.writeTo(writer.writeLong(checkpoint));
+files.writeTo(writer.writeLong(liveDocumentCount)); });
     }
 
     List<Extent> listExtents() {

@@ -108,7 +108,7 @@ final class SnapshotTarget implements SnapshotInstaller {
                 deleteStagedFiles(directory, Set.of());
                 throw new IOException("discarded the files received in " + directory.path() + ": " + e, e);
             }
-            writer.installFiles(files, descriptor.checkpoint(), descriptor.liveDocumentCount(), historyId);
+            writer.installFiles(files, descriptor, historyId);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.seqstore.replication.message;
 
+import io.seqstore.replication.message.ToReplica.HistoryConflict;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireReader;
@@ -62,11 +63,8 @@ final class PayloadCodec {
                 new SnapshotOffer(
                         reader.readByteArray(), reader.readVarLong(), reader.readVarInt(), reader.readString());
             case 9 -> new SnapshotChunk(reader.readVarLong(), reader.readByteArray());
-            case 32 ->
-                new Report(
-                        reader.readVarLong(),
-                        reader.readVarLong(),
-                        reader.readSignedVarLong(),
+            case 10 -> new HistoryConflict(reader.readSignedVarLong());
+case 32 -> new Report( reader.readVarLong(), reader.readVarLong(), reader.readSignedVarLong(), reader.readLong(),
                         reader.readSignedVarLong(),
                         RangeSet.readFrom(reader),
                         reader.readVarInt());
@@ -121,9 +119,10 @@ final class PayloadCodec {
             }
             case SnapshotChunk chunk ->
                 writer.writeByte(9).writeVarLong(chunk.offset()).writeByteArray(chunk.bytes());
-            case Report report -> {
+            case HistoryConflict conflict -> writer.writeByte(10).writeSignedVarLong(conflict.seqNo());
+case Report report -> {
                 writer.writeByte(32).writeVarLong(report.copyId()).writeVarLong(report.historyId());
-                writer.writeSignedVarLong(report.globalCheckpoint())
+                writer.writeSignedVarLong(report.globalCheckpoint()).writeLong(report.historyDigest())
                         .writeSignedVarLong(report.persistedGlobalCheckpoint());
                 report.heldRanges().writeTo(writer);
                 writer.writeVarInt(report.windowBytes());

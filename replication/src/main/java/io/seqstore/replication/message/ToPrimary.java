@@ -7,14 +7,14 @@ public sealed interface ToPrimary extends Payload {
     /**
      * The first step of reconciliation, sent once the term is durable.
      *
+     * @param historyDigest a hash of the history through {@code globalCheckpoint}
      * @param heldRanges the operations above {@code globalCheckpoint}
      * @param windowBytes how many unacknowledged catch-up bytes the replica accepts
      */
     record Report(
             long copyId,
             long historyId,
-            long globalCheckpoint,
-            long persistedGlobalCheckpoint,
+            long globalCheckpoint, long historyDigest, long persistedGlobalCheckpoint,
             RangeSet heldRanges,
             int windowBytes)
             implements ToPrimary {}

@@ -57,7 +57,10 @@ public sealed interface ToReplica extends Payload {
     /** Refuses a {@link ToPrimary.BarrierRequest} because the copy is not in sync. */
     record BarrierDenied(long barrierId) implements ToReplica {}
 
-    /** Starts a file copy. The replica pulls the chunks, installs them and reports again. */
+    /** Answers a {@link ToPrimary.Report} whose history through {@code seqNo} differs from the primary's. */
+record HistoryConflict(long seqNo) implements ToReplica {}
+
+/** Starts a file copy. The replica pulls the chunks, installs them and reports again. */
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
     record SnapshotOffer(byte[] descriptor, long totalBytes, int fileCount, String reason) implements ToReplica {}
 

@@ -1,5 +1,6 @@
 package io.seqstore.replication.port;
 
+import io.seqstore.replication.range.TermRanges;
 /**
  * The durable scalar state of a copy.
  *
@@ -9,6 +10,7 @@ package io.seqstore.replication.port;
  * @param maxSeqNo the highest slot ever filled, voids included, or -1
  * @param globalCheckpoint the end of stable history, or -1
  * @param retentionFloor the highest sequence number that compaction may make unreplayable, or -1
+ * @param termRanges describes the stable history
  */
 public record CopyState(
         long copyId,
@@ -17,8 +19,8 @@ public record CopyState(
         long term,
         long maxSeqNo,
         long globalCheckpoint,
-        long retentionFloor) {
+        long retentionFloor, TermRanges termRanges) {
     public static CopyState ofEmpty(long copyId, long creationIncarnation, long historyId, long term) {
-        return new CopyState(copyId, creationIncarnation, historyId, term, -1, -1, -1);
+        return new CopyState(copyId, creationIncarnation, historyId, term, -1, -1, -1, TermRanges.EMPTY);
     }
 }

@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * CorruptDataException} also allows it to be deleted and rebuilt from the primary.
  */
 public interface CopyStore {
-    /** Returns the state. Replication reads it only after recovery, creation and installation, when it is durable. */
+    /** Returns the state. It is durable after recovery, creation and installation. */
     CopyState getState();
 
     /**
-     * Returns the batches above the global checkpoint that no later void removed, in sequence order. It is read at the
-     * same times as {@link #getState}. Void ranges need no recovery beyond that removal and {@code maxSeqNo}.
+     * Returns the batches above the global checkpoint that no later void removed, in sequence order. It is read only
+     * while the state is durable. Void ranges need no recovery beyond that removal and {@code maxSeqNo}.
      */
     List<Batch> getTailBatches();
 

@@ -262,7 +262,10 @@ final class PeerSession implements HistoryStream.Target {
         long unreplayableSeqNo = log.getStore().getUnreplayableSeqNo();
         if (report.historyId() != log.getHistoryId()) {
             startFileCopy("historyId=" + report.historyId() + " differs from the primary's " + log.getHistoryId());
-        } else if (report.globalCheckpoint() < unreplayableSeqNo) {
+        } else if (report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())) {
+// Either side may hold the only copy of acknowledged writes, so a file copy must not overwrite them.
+sendMessage(new ToReplica.HistoryConflict(report.globalCheckpoint()));
+} else if (report.globalCheckpoint() < unreplayableSeqNo) {
             startFileCopy("globalCheckpoint=" + report.globalCheckpoint()
                     + " is below compacted history, which ends at seqNo=" + unreplayableSeqNo);
         } else if (snapshotSender != null) {
@@ -271,7 +274,7 @@ final class PeerSession implements HistoryStream.Target {
             id = idAllocator.getAsLong();
             resendTimer.restart(copy.getNowMillis());
         } else {
-            startReplay(report, unreplayableSeqNo);
+            startReplay(report);
         }
     }
 
@@ -290,13 +293,9 @@ final class PeerSession implements HistoryStream.Target {
         }
     }
 
-    private void startReplay(ToPrimary.Report report, long unreplayableSeqNo) {
+    private void startReplay(ToPrimary.Report report) {
         long checkpoint = report.globalCheckpoint();
-        RangeSet heldSlots = RangeSet.copyOf(report.heldRanges());
-        heldSlots.addRange(0, checkpoint);
-        // The stream overlaps the copy's stable history, so that the copy can detect a conflict.
-        long firstSeqNo = Math.min(peer.isInSync() ? checkpoint + 1 : checkpoint, log.getGlobalCheckpoint() + 1);
-        stream = new HistoryStream(copy, this, Math.max(firstSeqNo, unreplayableSeqNo + 1), heldSlots);
+        stream = new HistoryStream(copy, this, checkpoint + 1, RangeSet.copyOf(report.heldRanges()));
         durableSlots.addRange(0, checkpoint);
         compactableSeqNo = log.getGlobalCheckpoint();
         peer.retainedSeqNo = report.persistedGlobalCheckpoint();

@@ -202,12 +202,9 @@ public final class ShardModel {
         long expectedSeqNo = index == 0 || versions.get(index - 1).deleted()
                 ? -1
                 : versions.get(index - 1).seqNo();
-        // Only a forced promotion can keep a rolled-back original together with its retry.
-        boolean repeatsItem = !requests.containsKey(operation.item().requestId())
-                && versions.subList(0, index).stream()
-                        .anyMatch(version -> version.item().equals(operation.item()));
+        
         checkRule(
-                previousSeqNo == expectedSeqNo || operation.seqNo() <= inheritedCheckpoint || repeatsItem,
+                previousSeqNo == expectedSeqNo || operation.seqNo() <= inheritedCheckpoint ,
                 "a stable operation names the wrong predecessor",
                 operation,
                 previousSeqNo,
@@ -224,9 +221,10 @@ public final class ShardModel {
                 "P7: an item took effect twice, or after it was reported as not applied",
                 operation);
         List<OperationRecord> versions = committedById.computeIfAbsent(operation.id(), _ -> new ArrayList<>());
-        OperationRecord predecessor = predecessors.get(operation.seqNo());
-
-        // A rolled-back write that this one built on has taken effect, in the sense of linearizability.
+        // Unlike the check above, this one also covers the requests from before a forced promotion.
+checkRule(versions.stream().noneMatch(version -> version.item().equals(operation.item())), "P7: a history holds an item twice", operation);
+OperationRecord predecessor = predecessors.get(operation.seqNo());
+// A rolled-back write that this one built on has taken effect, in the sense of linearizability.
         while (predecessor != null && !committedBySeqNo.containsKey(predecessor.seqNo())) {
             coverage.countState(Coverage.State.DEPENDENT_WRITE_SURVIVED_ROLLBACK);
             checkRule(

@@ -119,7 +119,10 @@ public final class NodeProcess {
         runStep(() -> ports.compactCopy(shardId));
     }
 
-    long getIncarnation() {
+    /** Holds back the next background task until the returned action runs. */
+public Runnable holdNextTask() { return ports.holdNextTask(); }
+
+long getIncarnation() {
         return incarnation;
     }
 

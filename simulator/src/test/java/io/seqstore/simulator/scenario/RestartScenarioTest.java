@@ -117,7 +117,30 @@ void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
     }
 
     @Test
-    void filesRecreatedDuringAnAdmissionAreNotPromoted() {
+void conflictIsReportedIfBothHistoriesFilledTheSameSlotsAfterAFailover() {
+cluster.getModel(shardId).abandonHistory();
+indexDocument("a");
+replicaA.saveDiskImage();
+promoteCopy(replicaB);
+long seqNo = indexDocument("lost").getSeqNo(0);
+scheduler.runFor(1_000);
+cluster.getNodes().forEach(SimulatedNode::cutPower);
+replicaA.restoreDiskImage(false);
+primary.eraseDisk();
+List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
+scheduler.runFor(20_000);
+assertThat(indexDocument("other").getSeqNo(0)).isEqualTo(seqNo);
+
+replicaB.startProcess();
+replicaB.getProcess().expectFailures();
+scheduler.runFor(20_000);
+assertThat(getStatus(replicaB).failure()).contains("history conflict");
+assertThat(getStatus(replicaB).globalCheckpoint()).isEqualTo(seqNo);
+assertThat(isInSyncSet(replicaB)).isFalse();
+}
+
+@Test
+void filesRecreatedDuringAnAdmissionAreNotPromoted() {
         indexDocument("a");
         stopAndAwaitRemoval(replicaA);
         network.blockLink(primary.getName(), SimulatedController.ADDRESS);

@@ -1,0 +1,61 @@
+package io.seqstore.replication.range;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The slots of a history that were filled with an operation, and the term of each. A term and a slot identify one
+ * operation, so equal ranges mean equal histories. Compaction leaves them unchanged, and only a promotion adds ranges.
+ *
+ * @param earlierRanges never modified, and separate from {@code lastRange} so that extending that one copies nothing
+ */
+public record TermRanges(List<Range> earlierRanges, Range lastRange) {
+    public static final TermRanges EMPTY = new TermRanges(List.of(), new Range(0, 0, -1));
+
+    /** An inclusive range without voids. */
+    public record Range(long term, long fromSeqNo, long toSeqNo) {
+        static Range readFrom(WireReader reader) {
+            return new Range(reader.readVarLong(), reader.readVarLong(), reader.readSignedVarLong());
+        }
+
+        void writeTo(WireWriter writer) {
+            writer.writeVarLong(term).writeVarLong(fromSeqNo).writeSignedVarLong(toSeqNo);
+        }
+    }
+
+    public static TermRanges readFrom(WireReader reader) {
+        return new TermRanges(reader.readList(Range::readFrom), Range.readFrom(reader));
+    }
+
+    public void writeTo(WireWriter writer) {
+        lastRange.writeTo(writer.writeCollection(earlierRanges, Range::writeTo));
+    }
+
+    /** Appends a batch that fills its range and lies above all earlier ones. */
+    public TermRanges withBatch(Batch batch) {
+        if (batch.getTerm() == lastRange.term && batch.getFirstSeqNo() == lastRange.toSeqNo + 1) {
+            return new TermRanges(earlierRanges, new Range(lastRange.term, lastRange.fromSeqNo, batch.getLastSeqNo()));
+        }
+        return new TermRanges(listRanges(), new Range(batch.getTerm(), batch.getFirstSeqNo(), batch.getLastSeqNo()));
+    }
+
+    /** Returns a hash of the history through {@code seqNo}. */
+    public long computeDigest(long seqNo) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        for (Range range : listRanges()) {
+            if (range.fromSeqNo <= seqNo) {
+                hash.putLong(range.term).putLong(range.fromSeqNo).putLong(Math.min(range.toSeqNo, seqNo));
+            }
+        }
+        return hash.getAsLong();
+    }
+
+    private List<Range> listRanges() {
+        return equals(EMPTY) ? List.of() : Stream.concat(earlierRanges.stream(), Stream.of(lastRange)).toList();
+    }
+}

@@ -142,12 +142,18 @@ public final class ControllerClient implements AutoCloseable {
         long processId = ThreadLocalRandom.current().nextLong();
         long startPosition = logPosition.getAsLong();
         return attemptRegistration(metadata -> {
- NodeMetadata previous = metadata.findNode(nodeName);
- return new Command.RegisterNode(descriptor, previous == null ? 0 : previous.incarnation(), processId, diskId, incarnationFile.getIncarnation(), startPosition); })
+                    NodeMetadata previous = metadata.findNode(nodeName);
+                    return new Command.RegisterNode(
+                            descriptor,
+                            previous == null ? 0 : previous.incarnation(),
+                            processId,
+                            diskId,
+                            incarnationFile.getIncarnation(),
+                            startPosition);
+                })
                 .thenApplyAsync(
                         committed -> {
-                            incarnationFile.recordIncarnation(
-                                    committed.value);
+                            incarnationFile.recordIncarnation(committed.value);
                             return adoptIncarnation(committed.value);
                         },
                         diskExecutor);

@@ -1,6 +1,5 @@
 package io.seqstore.replication;
 
-import io.seqstore.replication.log.CopyLog;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
@@ -11,6 +10,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.CopyExecutor;
 import io.seqstore.replication.copy.HostContext;
+import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
@@ -148,9 +148,11 @@ final class LocalShard implements CopyExecutor {
     }
 
     void flush() {
-if (state instanceof Failed failed && failed.corrupt() && isForcedPrimary(failed.copy().getContext().getLog())) {
-discardFiles("the copy is corrupt");
-}
+        if (state instanceof Failed failed
+                && failed.corrupt()
+                && isForcedPrimary(failed.copy().getContext().getLog())) {
+            discardFiles("the copy is corrupt");
+        }
         if (state instanceof Open open) {
             runGuarded(open.copy()::flush);
         } else if (backgroundTaskCount == 0 && host.getNowMillis() >= nextFileOperationMillis) {
@@ -236,12 +238,14 @@ discardFiles("the copy is corrupt");
     }
 
     /** Returns whether an operator has accepted data loss to promote this copy, which no other primary could rebuild. */
-private boolean isForcedPrimary(CopyLog log) {
-HostConfig config = host.getConfig();
-return shard != null && shard.historyId() != log.getHistoryId() && shard.isPrimary(config.nodeName(), config.incarnation());
-}
+    private boolean isForcedPrimary(CopyLog log) {
+        HostConfig config = host.getConfig();
+        return shard != null
+                && shard.historyId() > log.getHistoryId()
+                && shard.isPrimary(config.nodeName(), config.incarnation());
+    }
 
-private void discardFiles(String reason) {
+    private void discardFiles(String reason) {
         CopyStatus status = getStatus();
         if (state instanceof Open open) {
             open.copy().close(reason);
@@ -304,8 +308,10 @@ private void discardFiles(String reason) {
                 && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
         boolean reported = reportedInSyncVersion == current.inSyncVersion() && reportedUsable == usable;
         // The controller replaces an unusable copy of a new shard, which would not help against a failed disk.
-boolean awaitingRestart = current.primaryTerm() == 0 && state instanceof Failed failed && !failed.corrupt();
-if (reported || awaitingRestart || ((isAbsent() || state instanceof Obsolete) && mayCreateFiles(current))
+        boolean awaitingRestart = current.primaryTerm() == 0 && state instanceof Failed failed && !failed.corrupt();
+        if (reported
+                || awaitingRestart
+                || ((isAbsent() || state instanceof Obsolete) && mayCreateFiles(current))
                 || (current.primaryNode() != null && !awaitingRemoval)) {
             return;
         }

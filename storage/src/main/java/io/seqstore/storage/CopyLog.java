@@ -1,6 +1,5 @@
 package io.seqstore.storage;
 
-import io.seqstore.replication.range.TermRanges;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
@@ -10,6 +9,7 @@ import io.seqstore.replication.log.BatchTail;
 import io.seqstore.replication.log.PredecessorRepair;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.replication.range.TermRanges;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdTable;
 import io.seqstore.storage.wal.RecordRange;
@@ -42,7 +42,7 @@ final class CopyLog {
     private final long creationIncarnation;
     private BatchTail tail;
     private PredecessorRepair repair;
-private TermRanges termRanges;
+    private TermRanges termRanges;
     private long historyId;
     private long term;
     private long maxSeqNo;
@@ -74,14 +74,15 @@ private TermRanges termRanges;
         maxSeqNo = state.maxSeqNo();
         globalCheckpoint = state.globalCheckpoint();
         retentionFloor = state.retentionFloor();
-termRanges = state.termRanges();
+        termRanges = state.termRanges();
         tail = new BatchTail();
         manifest.tailBatches().forEach(tail::addBatch);
         repair = new PredecessorRepair(globalCheckpoint, this::findVersion);
     }
 
     synchronized CopyState getState() {
-        return new CopyState(copyId, creationIncarnation, historyId, term, maxSeqNo, globalCheckpoint, retentionFloor, termRanges);
+        return new CopyState(
+                copyId, creationIncarnation, historyId, term, maxSeqNo, globalCheckpoint, retentionFloor, termRanges);
     }
 
     synchronized List<Batch> getTailBatches() {
@@ -123,7 +124,7 @@ termRanges = state.termRanges();
         if (checkpoint > globalCheckpoint) {
             for (Batch batch : tail.removeThrough(checkpoint)) {
                 history.addBatch(repair.repairBatch(batch));
-termRanges = termRanges.withBatch(batch);
+                termRanges = termRanges.withBatch(batch);
             }
             maxSeqNo = Math.max(maxSeqNo, checkpoint);
             globalCheckpoint = checkpoint;

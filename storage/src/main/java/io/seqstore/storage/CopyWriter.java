@@ -91,9 +91,13 @@ final class CopyWriter implements Closeable {
                     old.creationIncarnation(),
                     historyId,
                     old.term(),
-                    Math.max(old.maxSeqNo(), descriptor.checkpoint()), descriptor.checkpoint(), -1, descriptor.termRanges());
+                    Math.max(old.maxSeqNo(), descriptor.checkpoint()),
+                    descriptor.checkpoint(),
+                    -1,
+                    descriptor.termRanges());
             FaultPoints.hit("file_copy.before_manifest");
-            writeManifest(new Manifest(state, context.wal.getAppendedPosition(), descriptor.liveDocumentCount(), files, List.of()));
+            writeManifest(new Manifest(
+                    state, context.wal.getAppendedPosition(), descriptor.liveDocumentCount(), files, List.of()));
             FaultPoints.hit("file_copy.after_manifest");
             List<DataFile> oldFiles = history.getFiles().getFiles();
             appender.close();

@@ -1,10 +1,10 @@
 package io.seqstore.storage;
 
-import io.seqstore.replication.range.TermRanges;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.replication.port.CopyState;
+import io.seqstore.replication.range.TermRanges;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.FileFormat;
@@ -34,8 +34,9 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
-                reader.readLong(), TermRanges.readFrom(reader));
-return new Manifest(
+                reader.readLong(),
+                TermRanges.readFrom(reader));
+        return new Manifest(
                 state,
                 reader.readLong(),
                 reader.readLong(),
@@ -51,7 +52,7 @@ return new Manifest(
                     .writeLong(state.historyId());
             writer.writeLong(state.term()).writeLong(state.maxSeqNo()).writeLong(state.globalCheckpoint());
             state.termRanges().writeTo(writer.writeLong(state.retentionFloor()));
-writer.writeLong(walPosition).writeLong(liveDocumentCount);
+            writer.writeLong(walPosition).writeLong(liveDocumentCount);
             files.writeTo(writer);
             writer.writeCollection(tailBatches, Batch::writeTo);
         });

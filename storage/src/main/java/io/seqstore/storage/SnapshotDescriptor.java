@@ -1,7 +1,7 @@
 package io.seqstore.storage;
 
-import io.seqstore.replication.range.TermRanges;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.replication.range.TermRanges;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
@@ -21,13 +21,15 @@ record SnapshotDescriptor(long checkpoint, TermRanges termRanges, long liveDocum
 
     static SnapshotDescriptor decodeDescriptor(byte[] bytes, CopyDirectory directory) throws IOException {
         WireReader reader = FileFormat.FILE_COPY.decodeContent(bytes, directory.path());
-        return new SnapshotDescriptor(reader.readLong(), TermRanges.readFrom(reader), reader.readLong(), FileSet.readFrom(reader, directory));
+        return new SnapshotDescriptor(
+                reader.readLong(), TermRanges.readFrom(reader), reader.readLong(), FileSet.readFrom(reader, directory));
     }
 
     byte[] encodeDescriptor() {
-        return FileFormat.FILE_COPY.encodeContent(
-                writer -> { termRanges.writeTo(writer.writeLong(checkpoint));
-files.writeTo(writer.writeLong(liveDocumentCount)); });
+        return FileFormat.FILE_COPY.encodeContent(writer -> {
+            termRanges.writeTo(writer.writeLong(checkpoint));
+            files.writeTo(writer.writeLong(liveDocumentCount));
+        });
     }
 
     List<Extent> listExtents() {

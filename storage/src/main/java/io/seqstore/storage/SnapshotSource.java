@@ -28,7 +28,10 @@ final class SnapshotSource implements FileSnapshot {
         synchronized (writer) {
             Manifest manifest = writer.flush();
             descriptor = new SnapshotDescriptor(
-                    manifest.state().globalCheckpoint(), manifest.state().termRanges(), manifest.liveDocumentCount(), manifest.files());
+                    manifest.state().globalCheckpoint(),
+                    manifest.state().termRanges(),
+                    manifest.liveDocumentCount(),
+                    manifest.files());
             epoch = guard.getReclaimer().pinEpoch();
         }
         descriptor.listExtents().forEach(extent -> extentsByStartOffset.put(extent.startOffset(), extent));

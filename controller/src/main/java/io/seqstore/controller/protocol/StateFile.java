@@ -1,15 +1,15 @@
 package io.seqstore.controller.protocol;
 
-import io.seqstore.storage.io.DiskFile;
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
@@ -25,14 +25,14 @@ public final class StateFile {
     }
 
     /** Replaces a payload with one of the same length. It needs no free space, but is atomic only if the disk's sectors are. */
-public static void overwriteFile(Path path, Consumer<WireWriter> payloadEncoder) throws IOException {
-try (DiskFile file = DISK.openForWrite(path)) {
-file.write(0, ByteBuffer.wrap(FileFormat.CLUSTER_STATE.encodeContent(payloadEncoder)));
-file.sync();
-}
-}
+    public static void overwriteFile(Path path, Consumer<WireWriter> payloadEncoder) throws IOException {
+        try (DiskFile file = DISK.openForWrite(path)) {
+            file.write(0, ByteBuffer.wrap(FileFormat.CLUSTER_STATE.encodeContent(payloadEncoder)));
+            file.sync();
+        }
+    }
 
-public static void syncDirectory(Path directory) throws IOException {
+    public static void syncDirectory(Path directory) throws IOException {
         DISK.syncDirectory(directory);
     }
 

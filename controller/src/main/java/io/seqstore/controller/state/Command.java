@@ -9,12 +9,10 @@ import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeDescriptor;
-import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** An input of {@link ControllerStateMachine}. Applying a command twice in a row has the effect of applying it once. */
 public sealed interface Command {
@@ -30,8 +28,10 @@ public sealed interface Command {
                         NodeDescriptor.readFrom(reader),
                         reader.readVarLong(),
                         reader.readLong(),
-                        reader.readString(), reader.readVarLong(), reader.readLong());
- case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
+                        reader.readString(),
+                        reader.readVarLong(),
+                        reader.readLong());
+            case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
             case 4 -> new RecordLogPosition(reader.readString(), reader.readVarLong(), reader.readLong());
             case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
             case 6 -> new ReportCopy(CopyReport.readFrom(reader));
@@ -74,7 +74,14 @@ public sealed interface Command {
      * @param diskIncarnation the last incarnation that ran on the disk. Each one records itself there before it sends anything.
      * @param logPosition the durable log position before this process appended anything
      */
-    record RegisterNode(NodeDescriptor descriptor, long previousIncarnation, long processId, String diskId, long diskIncarnation, long logPosition) implements Command {
+    record RegisterNode(
+            NodeDescriptor descriptor,
+            long previousIncarnation,
+            long processId,
+            String diskId,
+            long diskIncarnation,
+            long logPosition)
+            implements Command {
         @Override
         public void writeTo(WireWriter writer) {
             descriptor.writeTo(writer.writeByte(2));

@@ -2,6 +2,7 @@ package io.seqstore.controller.state;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -102,7 +103,8 @@ public final class ControllerStateMachine {
             }
             case Command.Tick() -> {}
             case Command.SetNodeState set -> nodes.setNodeState(set, timeMillis);
-            case Command.RecordLogPosition position -> nodes.recordLogPosition(position);
+            case Command.RecordLogPosition position ->
+                nodes.recordActivity(position.nodeName(), position.incarnation(), position.logPosition());
             case Command.SetDraining set -> nodes.updateNode(set.nodeName(), node -> node.withDraining(set.draining()));
             case Command.SetDiskState set ->
                 nodes.updateNode(set.nodeName(), node -> node.withDiskState(set.diskState()));
@@ -110,8 +112,16 @@ public final class ControllerStateMachine {
                 nodes.updateNode(set.nodeName(), node -> node.withLinksImpaired(set.linksImpaired()));
             case Command.RemoveNode remove -> nodes.removeNode(remove.nodeName());
             case Command.Transaction transaction -> transactions.executeTransaction(transaction, timeMillis);
-            case Command.ChangeInSyncSet change -> shards.changeInSyncSet(change.request());
-            case Command.ReportCopy report -> shards.recordCopyReport(report.report());
+            case Command.ChangeInSyncSet change -> {
+                change.request()
+                        .inSyncCopies()
+                        .forEach(copy -> nodes.recordActivity(copy.nodeName(), copy.incarnation(), 0));
+                shards.changeInSyncSet(change.request());
+            }
+            case Command.ReportCopy(CopyReport report) -> {
+                nodes.recordActivity(report.nodeName(), report.incarnation(), 0);
+                shards.recordCopyReport(report);
+            }
             case Command.MoveCopy move -> shards.moveCopy(move);
             case Command.MovePrimary move -> shards.movePrimary(move);
             case Command.PromoteStaleCopy promote -> shards.promoteStaleCopy(promote);

@@ -1,7 +1,5 @@
 package io.seqstore.controller.state;
 
-import io.seqstore.common.metadata.InSyncCopy;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -21,16 +19,23 @@ import java.util.function.UnaryOperator;
 
 /** Assigns incarnations, and detects empty and old disks from the log positions that nodes have reported. */
 final class NodeRegistry {
-    /** {@code reportingIncarnation} is the last one whose log position was recorded from a heartbeat, or 0. */
-private record Registration(String nodeName, long processId, String diskId, long reportingIncarnation, long logPosition) {
+    /** {@code activeIncarnation} is the last one that is known to have recorded itself on the disk, or 0. */
+    private record Registration(
+            String nodeName, long processId, String diskId, long activeIncarnation, long logPosition) {
         static Registration readFrom(WireReader reader) {
-            return new Registration(reader.readString(), reader.readLong(), reader.readString(), reader.readVarLong(), reader.readLong());
+            return new Registration(
+                    reader.readString(),
+                    reader.readLong(),
+                    reader.readString(),
+                    reader.readVarLong(),
+                    reader.readLong());
         }
 
         void writeTo(WireWriter writer) {
             writer.writeString(nodeName)
                     .writeLong(processId)
-                    .writeString(diskId).writeVarLong(reportingIncarnation)
+                    .writeString(diskId)
+                    .writeVarLong(activeIncarnation)
                     .writeLong(logPosition);
         }
     }
@@ -62,8 +67,11 @@ private record Registration(String nodeName, long processId, String diskId, long
                 throw StoreException.ofIllegalArgument(
                         "node.name [" + name + "] is in use by the node at " + node.transportEndpoint());
             }
+            // Positions alone do not suffice: an image can hold records that the disk lost, at positions used again
+            // since.
             if (sameDisk
-                    && command.diskIncarnation() >= findExpectedDiskIncarnation(node, previous)
+                    && command.diskIncarnation()
+                            >= Math.max(node.oldestTrustedIncarnation(), previous.activeIncarnation)
                     && command.logPosition() >= previous.logPosition) {
                 oldestTrustedIncarnation = node.oldestTrustedIncarnation();
             }
@@ -74,7 +82,14 @@ private record Registration(String nodeName, long processId, String diskId, long
             }
         }
         lastIncarnation = incarnation;
-        registrations.put(name, new Registration(name, command.processId(), command.diskId(), previous == null ? 0 : previous.reportingIncarnation, command.logPosition()));
+        registrations.put(
+                name,
+                new Registration(
+                        name,
+                        command.processId(),
+                        command.diskId(),
+                        previous == null ? 0 : previous.activeIncarnation,
+                        command.logPosition()));
         editor.putNode(new NodeMetadata(
                 command.descriptor(),
                 incarnation,
@@ -86,18 +101,6 @@ private record Registration(String nodeName, long processId, String diskId, long
                 false));
         resetCopies(name, oldestTrustedIncarnation == incarnation);
         return incarnation;
-    }
-
-    /**
-     * Returns the last incarnation that the disk must have recorded. Log positions are comparable only within one: an image
-     * from an earlier one can hold records that the disk then lost, at positions that were used again.
-     */
-    private long findExpectedDiskIncarnation(NodeMetadata node, Registration registration) {
-        return editor.getPlacement().getShardIds(node.name()).stream()
-                .map(shardId -> editor.getMetadata().getShard(shardId).findInSyncCopy(node.name()))
-                .filter(Objects::nonNull)
-                .mapToLong(InSyncCopy::incarnation)
-                .reduce(Math.max(node.oldestTrustedIncarnation(), registration.reportingIncarnation), Math::max);
     }
 
     /** After a restart, the copy's next report decides whether it is usable. */
@@ -127,15 +130,18 @@ private record Registration(String nodeName, long processId, String diskId, long
         }
     }
 
-    void recordLogPosition(Command.RecordLogPosition command) {
-        NodeMetadata node = editor.getMetadata().findNode(command.nodeName());
-        if (node != null && node.incarnation() == command.incarnation()) {
+    /** Records that {@code incarnation} has sent a message, and that its log is durable through {@code logPosition}. */
+    void recordActivity(String nodeName, long incarnation, long logPosition) {
+        NodeMetadata node = editor.getMetadata().findNode(nodeName);
+        if (node != null && node.incarnation() == incarnation) {
             registrations.computeIfPresent(
-                    node.name(),
+                    nodeName,
                     (name, previous) -> new Registration(
                             name,
                             previous.processId,
-                            previous.diskId, command.incarnation(), Math.max(previous.logPosition, command.logPosition())));
+                            previous.diskId,
+                            incarnation,
+                            Math.max(previous.logPosition, logPosition)));
         }
     }
 

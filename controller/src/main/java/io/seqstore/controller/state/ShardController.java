@@ -69,10 +69,10 @@ final class ShardController {
             getPendingShard(shard.shardId()).addReport(report);
             reportedShards.add(shard.shardId());
         } else if (!report.usable() && shard.primaryTerm() == 0 && report.term() == 0) {
-// The copy holds nothing, and there is no primary to rebuild it. The planner assigns a new one.
-editor.putShard(CopyPlanner.unassignCopy(shard, copy.nodeName()));
-getPendingShard(shard.shardId()).endWait();
-} else if (!report.usable() && !copy.failed() && shard.findInSyncCopy(copy.nodeName()) != null) {
+            // The copy holds nothing, and there is no primary to rebuild it. The planner assigns a new one.
+            editor.putShard(CopyPlanner.unassignCopy(shard, copy.nodeName()));
+            getPendingShard(shard.shardId()).endWait();
+        } else if (!report.usable() && !copy.failed() && shard.findInSyncCopy(copy.nodeName()) != null) {
             editor.putShard(shard.withInSyncCopies(shard.inSyncCopies()).withAssignedCopy(copy.withFailed(true)));
         }
     }

@@ -1,6 +1,5 @@
 package io.seqstore.controller.state;
 
-import io.seqstore.common.metadata.NodeMetadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
@@ -114,36 +114,37 @@ class ControllerStateMachineTest {
     }
 
     @Test
-void diskMustRecordOnlyTheIncarnationsThatReportedOrWereAdmitted() {
-long first = cluster.getMetadata().getNode(primary).incarnation();
-cluster.setNodeState(NodeState.ABSENT, holders);
-// Each of these processes stops before it has recorded its incarnation.
-assertThat(registerPrimaryFromDisk(first).oldestTrustedIncarnation()).isEqualTo(first);
-NodeMetadata reporting = registerPrimaryFromDisk(first);
-assertThat(reporting.oldestTrustedIncarnation()).isEqualTo(first);
-cluster.applyCommand(new Command.RecordLogPosition(primary, reporting.incarnation(), 0));
-assertThat(registerPrimaryFromDisk(first).oldestTrustedIncarnation()).isGreaterThan(reporting.incarnation());
-}
+    void diskMustRecordOnlyTheIncarnationsThatReportedOrWereAdmitted() {
+        long first = cluster.getMetadata().getNode(primary).incarnation();
+        cluster.setNodeState(NodeState.ABSENT, holders);
+        // Each of these processes stops before it has recorded its incarnation.
+        assertThat(registerPrimaryFromDisk(first).oldestTrustedIncarnation()).isEqualTo(first);
+        NodeMetadata reporting = registerPrimaryFromDisk(first);
+        assertThat(reporting.oldestTrustedIncarnation()).isEqualTo(first);
+        cluster.applyCommand(new Command.RecordLogPosition(primary, reporting.incarnation(), 0));
+        assertThat(registerPrimaryFromDisk(first).oldestTrustedIncarnation()).isGreaterThan(reporting.incarnation());
+    }
 
-@Test
-void diskFromBeforeAPromotionIsOldWithoutAnyRecordedPosition() {
-long first = cluster.getMetadata().getNode(primary).incarnation();
-cluster.setNodeState(NodeState.ABSENT, holders);
-long promoted = registerPrimaryFromDisk(first).incarnation();
-reportCopy(primary, true, 5);
-cluster.advanceTime(PrimarySelector.REPORT_TIMEOUT_MILLIS);
-assertThat(getShard().isPrimary(primary, promoted)).isTrue();
-assertThat(registerPrimaryFromDisk(first).oldestTrustedIncarnation()).isGreaterThan(promoted);
-}
+    @Test
+    void diskFromBeforeAPromotionIsOldWithoutAnyRecordedPosition() {
+        long first = cluster.getMetadata().getNode(primary).incarnation();
+        cluster.setNodeState(NodeState.ABSENT, holders);
+        long promoted = registerPrimaryFromDisk(first).incarnation();
+        reportCopy(primary, true, 5);
+        cluster.advanceTime(PrimarySelector.REPORT_TIMEOUT_MILLIS);
+        assertThat(getShard().isPrimary(primary, promoted)).isTrue();
+        assertThat(registerPrimaryFromDisk(first).oldestTrustedIncarnation()).isGreaterThan(promoted);
+    }
 
-private NodeMetadata registerPrimaryFromDisk(long diskIncarnation) {
-NodeMetadata node = cluster.getMetadata().getNode(primary);
-cluster.applyCommand(new Command.RegisterNode(node.descriptor(), node.incarnation(), -node.incarnation(), "disk", diskIncarnation, 0));
-return cluster.getMetadata().getNode(primary);
-}
+    private NodeMetadata registerPrimaryFromDisk(long diskIncarnation) {
+        NodeMetadata node = cluster.getMetadata().getNode(primary);
+        cluster.applyCommand(new Command.RegisterNode(
+                node.descriptor(), node.incarnation(), -node.incarnation(), "disk", diskIncarnation, 0));
+        return cluster.getMetadata().getNode(primary);
+    }
 
-@Test
-void failedCopyIsNoCandidateUntilItsNodeRestarts() {
+    @Test
+    void failedCopyIsNoCandidateUntilItsNodeRestarts() {
         reportCopy(replicas.getFirst(), false, -1);
         reportCopy(primary, false, -1);
         assertThat(getShard().primaryNode()).isEqualTo(replicas.getLast());

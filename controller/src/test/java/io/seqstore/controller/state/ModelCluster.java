@@ -118,7 +118,8 @@ final class ModelCluster {
         var descriptor =
                 new NodeDescriptor(name, rack, name, new Endpoint(name, 9300), new Endpoint(name, 9200), false, true);
         long previousIncarnation = node == null ? 0 : node.incarnation();
-return new Command.RegisterNode(descriptor, previousIncarnation, ++lastUniqueId, diskId, previousIncarnation, logPosition);
+        return new Command.RegisterNode(
+                descriptor, previousIncarnation, ++lastUniqueId, diskId, previousIncarnation, logPosition);
     }
 
     void restartNode(String name, String diskId, long logPosition) {

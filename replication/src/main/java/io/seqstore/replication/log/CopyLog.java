@@ -1,10 +1,5 @@
 package io.seqstore.replication.log;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import io.seqstore.replication.range.TermRanges;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.batch.Batch;
@@ -14,10 +9,15 @@ import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.replication.range.RangeSet;
+import io.seqstore.replication.range.TermRanges;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -225,32 +225,38 @@ public final class CopyLog {
     }
 
     /** Returns a hash that two copies share exactly if they hold the same operations through {@code seqNo}, compacted or not. */
-public long computeHistoryDigest(long seqNo) {
-TermRanges ranges = store.getState().termRanges();
-for (Batch batch : tail.findBatches(0, seqNo, Long.MAX_VALUE)) { ranges = ranges.withBatch(batch); }
-return ranges.computeDigest(seqNo);
-}
+    public long computeHistoryDigest(long seqNo) {
+        TermRanges ranges = store.getState().termRanges();
+        for (Batch batch : tail.findBatches(0, seqNo, Long.MAX_VALUE)) {
+            ranges = ranges.withBatch(batch);
+        }
+        return ranges.computeDigest(seqNo);
+    }
 
-/**
- * Returns the held operations whose request a later term executed again, which proves that they were rolled back. Only a
- * copy that is catching up can receive the retry before the void.
- */
-public RangeSet findRetriedSlots() {
-RangeSet slots = new RangeSet();
-Map<RequestId, Long> highestTermsByRequest = new HashMap<>();
-for (Batch batch : tail.getBatches().reversed()) {
-  Set<RequestId> retriedRequests = new HashSet<>();
-  for (RequestId requestId : batch.getRequestIds()) {
-    if (highestTermsByRequest.merge(requestId, batch.getTerm(), Math::max) > batch.getTerm()) { retriedRequests.add(requestId); }
-  }
-  for (int index = 0; index < batch.getOperationCount() && !retriedRequests.isEmpty(); index++) {
-    if (retriedRequests.contains(batch.getRequestId(index))) { slots.addRange(batch.getSeqNo(index), batch.getSeqNo(index)); }
-  }
-}
-return slots;
-}
+    /**
+     * Returns the held operations whose request a later term executed again, which proves that they were rolled back. Only a
+     * copy that is catching up can receive the retry before the void.
+     */
+    public RangeSet findRetriedSlots() {
+        RangeSet slots = new RangeSet();
+        Map<RequestId, Long> highestTermsByRequest = new HashMap<>();
+        for (Batch batch : tail.getBatches().reversed()) {
+            Set<RequestId> retriedRequests = new HashSet<>();
+            for (RequestId requestId : batch.getRequestIds()) {
+                if (highestTermsByRequest.merge(requestId, batch.getTerm(), Math::max) > batch.getTerm()) {
+                    retriedRequests.add(requestId);
+                }
+            }
+            for (int index = 0; index < batch.getOperationCount() && !retriedRequests.isEmpty(); index++) {
+                if (retriedRequests.contains(batch.getRequestId(index))) {
+                    slots.addRange(batch.getSeqNo(index), batch.getSeqNo(index));
+                }
+            }
+        }
+        return slots;
+    }
 
-public CopyStore getStore() {
+    public CopyStore getStore() {
         return store;
     }
 

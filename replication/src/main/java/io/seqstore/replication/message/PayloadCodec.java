@@ -1,6 +1,5 @@
 package io.seqstore.replication.message;
 
-import io.seqstore.replication.message.ToReplica.HistoryConflict;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireReader;
@@ -17,6 +16,7 @@ import io.seqstore.replication.message.ToReplica.BarrierPassed;
 import io.seqstore.replication.message.ToReplica.Checkpoint;
 import io.seqstore.replication.message.ToReplica.ConfirmTerm;
 import io.seqstore.replication.message.ToReplica.Delivery;
+import io.seqstore.replication.message.ToReplica.HistoryConflict;
 import io.seqstore.replication.message.ToReplica.Probe;
 import io.seqstore.replication.message.ToReplica.Reconcile;
 import io.seqstore.replication.message.ToReplica.Replicate;
@@ -64,7 +64,12 @@ final class PayloadCodec {
                         reader.readByteArray(), reader.readVarLong(), reader.readVarInt(), reader.readString());
             case 9 -> new SnapshotChunk(reader.readVarLong(), reader.readByteArray());
             case 10 -> new HistoryConflict(reader.readSignedVarLong());
-case 32 -> new Report( reader.readVarLong(), reader.readVarLong(), reader.readSignedVarLong(), reader.readLong(),
+            case 32 ->
+                new Report(
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readSignedVarLong(),
+                        reader.readLong(),
                         reader.readSignedVarLong(),
                         RangeSet.readFrom(reader),
                         reader.readVarInt());
@@ -120,9 +125,10 @@ case 32 -> new Report( reader.readVarLong(), reader.readVarLong(), reader.readSi
             case SnapshotChunk chunk ->
                 writer.writeByte(9).writeVarLong(chunk.offset()).writeByteArray(chunk.bytes());
             case HistoryConflict conflict -> writer.writeByte(10).writeSignedVarLong(conflict.seqNo());
-case Report report -> {
+            case Report report -> {
                 writer.writeByte(32).writeVarLong(report.copyId()).writeVarLong(report.historyId());
-                writer.writeSignedVarLong(report.globalCheckpoint()).writeLong(report.historyDigest())
+                writer.writeSignedVarLong(report.globalCheckpoint())
+                        .writeLong(report.historyDigest())
                         .writeSignedVarLong(report.persistedGlobalCheckpoint());
                 report.heldRanges().writeTo(writer);
                 writer.writeVarInt(report.windowBytes());

@@ -14,7 +14,9 @@ public sealed interface ToPrimary extends Payload {
     record Report(
             long copyId,
             long historyId,
-            long globalCheckpoint, long historyDigest, long persistedGlobalCheckpoint,
+            long globalCheckpoint,
+            long historyDigest,
+            long persistedGlobalCheckpoint,
             RangeSet heldRanges,
             int windowBytes)
             implements ToPrimary {}

@@ -58,9 +58,9 @@ public sealed interface ToReplica extends Payload {
     record BarrierDenied(long barrierId) implements ToReplica {}
 
     /** Answers a {@link ToPrimary.Report} whose history through {@code seqNo} differs from the primary's. */
-record HistoryConflict(long seqNo) implements ToReplica {}
+    record HistoryConflict(long seqNo) implements ToReplica {}
 
-/** Starts a file copy. The replica pulls the chunks, installs them and reports again. */
+    /** Starts a file copy. The replica pulls the chunks, installs them and reports again. */
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
     record SnapshotOffer(byte[] descriptor, long totalBytes, int fileCount, String reason) implements ToReplica {}
 

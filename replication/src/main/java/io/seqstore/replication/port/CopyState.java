@@ -1,6 +1,7 @@
 package io.seqstore.replication.port;
 
 import io.seqstore.replication.range.TermRanges;
+
 /**
  * The durable scalar state of a copy.
  *
@@ -19,7 +20,8 @@ public record CopyState(
         long term,
         long maxSeqNo,
         long globalCheckpoint,
-        long retentionFloor, TermRanges termRanges) {
+        long retentionFloor,
+        TermRanges termRanges) {
     public static CopyState ofEmpty(long copyId, long creationIncarnation, long historyId, long term) {
         return new CopyState(copyId, creationIncarnation, historyId, term, -1, -1, -1, TermRanges.EMPTY);
     }

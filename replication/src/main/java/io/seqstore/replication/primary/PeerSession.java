@@ -263,9 +263,9 @@ final class PeerSession implements HistoryStream.Target {
         if (report.historyId() != log.getHistoryId()) {
             startFileCopy("historyId=" + report.historyId() + " differs from the primary's " + log.getHistoryId());
         } else if (report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())) {
-// Either side may hold the only copy of acknowledged writes, so a file copy must not overwrite them.
-sendMessage(new ToReplica.HistoryConflict(report.globalCheckpoint()));
-} else if (report.globalCheckpoint() < unreplayableSeqNo) {
+            // Either side may hold the only copy of acknowledged writes, so a file copy must not overwrite them.
+            sendMessage(new ToReplica.HistoryConflict(report.globalCheckpoint()));
+        } else if (report.globalCheckpoint() < unreplayableSeqNo) {
             startFileCopy("globalCheckpoint=" + report.globalCheckpoint()
                     + " is below compacted history, which ends at seqNo=" + unreplayableSeqNo);
         } else if (snapshotSender != null) {

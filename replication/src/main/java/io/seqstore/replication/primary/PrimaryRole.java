@@ -59,7 +59,7 @@ public final class PrimaryRole implements Role {
         FaultPoints.hit("promotion.started");
         log.raiseTerm(copy.getShard().primaryTerm(), copy.getShard().historyId());
         RangeSet heldSlots = log.getHeldSlots();
-log.findRetriedSlots().forEachRange(heldSlots::removeRange);
+        log.findRetriedSlots().forEachRange(heldSlots::removeRange);
         promotionSeqNo =
                 log.getMaxSeqNo() + (log.getTerm() == 1 ? 0 : copy.getLimits().window());
         keptOperationCount = heldSlots.sumOverRanges(log::keepOperations);

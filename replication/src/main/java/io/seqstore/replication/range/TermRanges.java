@@ -56,6 +56,8 @@ public record TermRanges(List<Range> earlierRanges, Range lastRange) {
     }
 
     private List<Range> listRanges() {
-        return equals(EMPTY) ? List.of() : Stream.concat(earlierRanges.stream(), Stream.of(lastRange)).toList();
+        return equals(EMPTY)
+                ? List.of()
+                : Stream.concat(earlierRanges.stream(), Stream.of(lastRange)).toList();
     }
 }

@@ -101,7 +101,9 @@ public final class ReplicaRole implements Role {
                     new ToPrimary.Report(
                             copy.getCopyId(),
                             log.getHistoryId(),
-                            log.getGlobalCheckpoint(), log.computeHistoryDigest(log.getGlobalCheckpoint()), log.getPersistedGlobalCheckpoint(),
+                            log.getGlobalCheckpoint(),
+                            log.computeHistoryDigest(log.getGlobalCheckpoint()),
+                            log.getPersistedGlobalCheckpoint(),
                             log.getHeldSlots(),
                             getWindowBytes()));
         }
@@ -155,8 +157,10 @@ public final class ReplicaRole implements Role {
     private void onSessionMessage(Session current, ToReplica payload) {
         switch (payload) {
             case ToReplica.Reconcile _ -> current.reportDue = true;
-            case ToReplica.HistoryConflict conflict -> throw new HistoryConflictException("the primary of term " + log.getTerm() + " has other operations at or below globalCheckpoint=" + conflict.seqNo());
-case ToReplica.Replicate replicate -> {
+            case ToReplica.HistoryConflict conflict ->
+                throw new HistoryConflictException("the primary of term " + log.getTerm()
+                        + " has other operations at or below globalCheckpoint=" + conflict.seqNo());
+            case ToReplica.Replicate replicate -> {
                 applyAnnouncement(replicate.globalCheckpoint(), replicate.retentionFloor());
                 applyRange(replicate);
             }

@@ -75,7 +75,7 @@ class ShardMessageTest {
                 new ToReplica.SnapshotOffer(bytes, first, count, "reason"),
                 new ToReplica.SnapshotChunk(first, bytes),
                 new ToReplica.HistoryConflict(checkpoint),
-new ToPrimary.Report(first, second, checkpoint, ~first, floor, ranges, count),
+                new ToPrimary.Report(first, second, checkpoint, ~first, floor, ranges, count),
                 new ToPrimary.Acknowledgment(ranges, checkpoint, count, new SyncTimes(count / 2, count / 3)),
                 new ToPrimary.GapReport(first, ranges, floor),
                 new ToPrimary.TermConfirmed(first),

@@ -202,9 +202,9 @@ public final class ShardModel {
         long expectedSeqNo = index == 0 || versions.get(index - 1).deleted()
                 ? -1
                 : versions.get(index - 1).seqNo();
-        
+
         checkRule(
-                previousSeqNo == expectedSeqNo || operation.seqNo() <= inheritedCheckpoint ,
+                previousSeqNo == expectedSeqNo || operation.seqNo() <= inheritedCheckpoint,
                 "a stable operation names the wrong predecessor",
                 operation,
                 previousSeqNo,
@@ -222,9 +222,12 @@ public final class ShardModel {
                 operation);
         List<OperationRecord> versions = committedById.computeIfAbsent(operation.id(), _ -> new ArrayList<>());
         // Unlike the check above, this one also covers the requests from before a forced promotion.
-checkRule(versions.stream().noneMatch(version -> version.item().equals(operation.item())), "P7: a history holds an item twice", operation);
-OperationRecord predecessor = predecessors.get(operation.seqNo());
-// A rolled-back write that this one built on has taken effect, in the sense of linearizability.
+        checkRule(
+                versions.stream().noneMatch(version -> version.item().equals(operation.item())),
+                "P7: a history holds an item twice",
+                operation);
+        OperationRecord predecessor = predecessors.get(operation.seqNo());
+        // A rolled-back write that this one built on has taken effect, in the sense of linearizability.
         while (predecessor != null && !committedBySeqNo.containsKey(predecessor.seqNo())) {
             coverage.countState(Coverage.State.DEPENDENT_WRITE_SURVIVED_ROLLBACK);
             checkRule(

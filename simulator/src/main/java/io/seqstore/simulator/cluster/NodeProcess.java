@@ -120,9 +120,11 @@ public final class NodeProcess {
     }
 
     /** Holds back the next background task until the returned action runs. */
-public Runnable holdNextTask() { return ports.holdNextTask(); }
+    public Runnable holdNextTask() {
+        return ports.holdNextTask();
+    }
 
-long getIncarnation() {
+    long getIncarnation() {
         return incarnation;
     }
 
@@ -204,7 +206,8 @@ long getIncarnation() {
         NodeMetadata previous = controller.getMetadata().findNode(name);
         Command command = new Command.RegisterNode(
                 new NodeDescriptor(name, name, name, UNUSED_ENDPOINT, UNUSED_ENDPOINT, false, true),
-                previous == null ? 0 : previous.incarnation(), processId,
+                previous == null ? 0 : previous.incarnation(),
+                processId,
                 diskId,
                 node.getDiskIncarnation(),
                 reportedPosition);

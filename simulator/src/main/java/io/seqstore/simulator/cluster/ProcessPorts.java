@@ -45,7 +45,7 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     private final Map<ShardId, StoredCopy> storedCopies = new HashMap<>();
     private final Map<ShardId, CheckedStore> openStores = new HashMap<>();
     private final List<ControllerRequest> controllerRequests = new ArrayList<>();
-private @Nullable List<NodeProcess.Step> nextStepHolder;
+    private @Nullable List<NodeProcess.Step> nextStepHolder;
 
     private record ControllerRequest(ShardId shardId, long inSyncVersion, Command command) {}
 
@@ -68,12 +68,12 @@ private @Nullable List<NodeProcess.Step> nextStepHolder;
     }
 
     Runnable holdNextTask() {
-List<NodeProcess.Step> heldSteps = new ArrayList<>();
-nextStepHolder = heldSteps;
-return () -> heldSteps.forEach(this::scheduleStep);
-}
+        List<NodeProcess.Step> heldSteps = new ArrayList<>();
+        nextStepHolder = heldSteps;
+        return () -> heldSteps.forEach(this::scheduleStep);
+    }
 
-void compactCopy(ShardId shardId) throws IOException {
+    void compactCopy(ShardId shardId) throws IOException {
         CheckedStore store = openStores.get(shardId);
         if (store == null) {
             return;
@@ -199,12 +199,12 @@ void compactCopy(ShardId shardId) throws IOException {
     }
 
     private void scheduleStep(NodeProcess.Step step) {
-List<NodeProcess.Step> holder = nextStepHolder;
-if (holder != null) {
-nextStepHolder = null;
-holder.add(step);
-return;
-}
+        List<NodeProcess.Step> holder = nextStepHolder;
+        if (holder != null) {
+            nextStepHolder = null;
+            holder.add(step);
+            return;
+        }
         scheduler.scheduleEvent(
                 scheduler.drawMillis(4L * node.getSyncMillis() + node.getTaskDelayMillis()),
                 () -> process.runStep(step));

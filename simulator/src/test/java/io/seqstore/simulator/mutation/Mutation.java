@@ -121,16 +121,43 @@ enum Mutation {
     COUNT_EARLIER_BARRIER_ANSWER("copy/ReadQueue", "passedBarrierId == barrierId &&", ""),
     ADMIT_FILE_COPY_WITHOUT_LOG_RECORD(
             "log/CopyLog", "persistedTerm = -1;", "", "RetentionScenarioTest#imageFromBeforeAFileCopyIsNotPromoted"),
-    OVERLAP_FILE_COPIES("replica/ReplicaRole", "copy.getExecutor().hasRunningTasks()", "false", "RetentionScenarioTest#fileCopyDoesNotStartWhileATaskOfTheSupersededOneIsPending"),
-KEEP_ORIGINAL_WITH_RETRY("primary/PrimaryRole", "log.findRetriedSlots().forEachRange(heldSlots::removeRange);", "", "AssignmentScenarioTest#forcedPromotionKeepsOnlyTheRetryOfARolledBackWrite"),
-NO_HISTORY_COMPARISON("primary/PeerSession", "report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())", "false", "RestartScenarioTest#conflictIsReportedIfBothHistoriesFilledTheSameSlotsAfterAFailover"),
-KEEP_CORRUPT_FORCED_PRIMARY("LocalShard", "shard.historyId() != log.getHistoryId()", "false", "AssignmentScenarioTest#forcedPromotionRebuildsACorruptCopyWithoutARestart"),
-KEEP_CORRUPT_NEW_COPY("state/ShardController", "report.term() == 0", "false", "AssignmentScenarioTest#corruptOnlyCopyOfANewShardIsReplacedWithoutARestart"),
-TRUST_OLD_DISK("state/NodeRegistry", "&& command.logPosition() >= previous.logPosition", ""),
+    OVERLAP_FILE_COPIES(
+            "replica/ReplicaRole",
+            "copy.getExecutor().hasRunningTasks()",
+            "false",
+            "RetentionScenarioTest#fileCopyDoesNotStartWhileATaskOfTheSupersededOneIsPending"),
+    KEEP_ORIGINAL_WITH_RETRY(
+            "primary/PrimaryRole",
+            "log.findRetriedSlots().forEachRange(heldSlots::removeRange);",
+            "",
+            "AssignmentScenarioTest#forcedPromotionKeepsOnlyTheRetryOfARolledBackWrite"),
+    NO_HISTORY_COMPARISON(
+            "primary/PeerSession",
+            "report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())",
+            "false",
+            "RestartScenarioTest#conflictIsReportedIfBothHistoriesFilledTheSameSlotsAfterAFailover"),
+    KEEP_CORRUPT_FORCED_PRIMARY(
+            "LocalShard",
+            "shard.historyId() > log.getHistoryId()",
+            "false",
+            "AssignmentScenarioTest#forcedPromotionRebuildsACorruptCopyWithoutARestart"),
+    KEEP_CORRUPT_NEW_COPY(
+            "state/ShardController",
+            "report.term() == 0",
+            "false",
+            "AssignmentScenarioTest#corruptOnlyCopyOfANewShardIsReplacedWithoutARestart"),
+    TRUST_OLD_DISK("state/NodeRegistry", "&& command.logPosition() >= previous.logPosition", ""),
     TRUST_ABANDONED_DISK(
-            "state/NodeRegistry", "&& command.diskIncarnation() >= findExpectedDiskIncarnation(node, previous)", "", "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),
-    TRUST_IMAGE_OF_EARLIER_INCARNATION("state/NodeRegistry", "findExpectedDiskIncarnation(node, previous)", "node.oldestTrustedIncarnation()", "RestartScenarioTest#imageWithRecordsThatTheDiskLostIsNotPromoted"),
-NO_COMPARE_AND_SET("state/ShardController", "|| shard.inSyncVersion() != request.inSyncVersion()", ""),
+            "state/NodeRegistry",
+            "&& command.diskIncarnation() >= Math.max(node.oldestTrustedIncarnation(), previous.activeIncarnation)",
+            "",
+            "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),
+    TRUST_IMAGE_OF_EARLIER_INCARNATION(
+            "state/NodeRegistry",
+            "node.oldestTrustedIncarnation(), previous.activeIncarnation",
+            "node.oldestTrustedIncarnation(), 0",
+            "RestartScenarioTest#imageWithRecordsThatTheDiskLostIsNotPromoted"),
+    NO_COMPARE_AND_SET("state/ShardController", "|| shard.inSyncVersion() != request.inSyncVersion()", ""),
     ADMIT_UNASSIGNED_COPY("state/CopyPlanner", "shard.withInSyncCopies(shard.inSyncCopies())", "shard");
 
     private final String className;

@@ -1,20 +1,20 @@
 package io.seqstore.simulator.scenario;
 
-import io.seqstore.replication.message.ToReplica;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteResults;
-import io.seqstore.simulator.cluster.Reply;
-import io.seqstore.simulator.cluster.SimulatedCluster;
-import io.seqstore.simulator.cluster.ClusterSpec;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.simulator.cluster.ClusterSpec;
+import io.seqstore.simulator.cluster.Reply;
+import io.seqstore.simulator.cluster.SimulatedCluster;
 import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -96,61 +96,93 @@ class AssignmentScenarioTest extends Scenario {
     }
 
     @Test
-void corruptOnlyCopyOfANewShardIsReplacedWithoutARestart() {
-ClusterSpec spec = new ClusterSpec(1, 1, 0, 1, ClusterSpec.UNLIMITED_MILLIS, ClusterSpec.UNLIMITED_MILLIS, 0, ClusterSpec.DEFAULT.limits());
-cluster = SimulatedCluster.start(spec, scheduler);
-SimulatedNode node = cluster.getNodes().getFirst();
-cluster.getNetwork().blockLink(node.getName(), SimulatedController.ADDRESS);
-scheduler.runFor(50);
-cluster.getNetwork().unblockAllLinks();
-node.getProcess().reportCorruption(shardId);
-scheduler.runFor(100);
+    void corruptOnlyCopyOfANewShardIsReplacedWithoutARestart() {
+        ClusterSpec spec = new ClusterSpec(
+                1,
+                1,
+                0,
+                1,
+                ClusterSpec.UNLIMITED_MILLIS,
+                ClusterSpec.UNLIMITED_MILLIS,
+                0,
+                ClusterSpec.DEFAULT.limits());
+        cluster = SimulatedCluster.start(spec, scheduler);
+        SimulatedNode node = cluster.getNodes().getFirst();
+        cluster.getNetwork().blockLink(node.getName(), SimulatedController.ADDRESS);
+        scheduler.runFor(50);
+        cluster.getNetwork().unblockAllLinks();
+        node.getProcess().reportCorruption(shardId);
+        scheduler.runFor(100);
 
-assertThat(getShard().primaryNode()).isEqualTo(node.getName());
-assertSeqNoOnAllCopies("a", indexDocument("a").getSeqNo(0));
-}
+        assertThat(getShard().primaryNode()).isEqualTo(node.getName());
+        assertSeqNoOnAllCopies("a", indexDocument("a").getSeqNo(0));
+    }
 
-@Test
-void forcedPromotionRebuildsACorruptCopyWithoutARestart() {
-indexDocument("a");
-primary.cutPower();
-replicaB.cutPower();
-replicaA.getProcess().reportCorruption(shardId);
-scheduler.runFor(20_000);
-assertThat(getStatus(replicaA).failure()).isNotNull();
+    @Test
+    void forcedPromotionRebuildsACorruptCopyWithoutARestart() {
+        indexDocument("a");
+        primary.cutPower();
+        replicaB.cutPower();
+        replicaA.getProcess().reportCorruption(shardId);
+        scheduler.runFor(20_000);
+        assertThat(getStatus(replicaA).failure()).isNotNull();
 
-controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
-scheduler.runFor(1_000);
-assertThat(getShard().primaryNode()).isEqualTo(replicaA.getName());
-assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
-}
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
+        scheduler.runFor(1_000);
+        assertThat(getShard().primaryNode()).isEqualTo(replicaA.getName());
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
+    }
 
-@Test
-void forcedPromotionKeepsOnlyTheRetryOfARolledBackWrite() {
-network.holdMessages(matchSlot(replicaB, 0));
-Reply<WriteResults> reply = sendWrite(List.of(WriteItem.GENERATED));
-scheduler.runFor(15);
-replicaA.cutPower();
-promoteCopy(replicaB);
-blockClients();
-cluster.runUntil("the copy is removed", () -> !isInSyncSet(replicaA));
-network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.Replicate replicate && replicate.delivery() == ToReplica.Delivery.CATCH_UP);
-replicaA.startProcess();
-scheduler.runFor(1_000);
-network.unblockAllLinks();
-long retrySeqNo = awaitResult(reply).getSeqNo(0);
-scheduler.runFor(15);
-assertThat(replicaA.getProcess().findStore(shardId).getTailSeqNosAbove(-1)).containsExactly(0L, retrySeqNo);
+    @Test
+    void corruptCopyDoesNotMistakeItsStaleMetadataForAForcedPromotion() {
+        indexDocument("a");
+        stopAndAwaitRemoval(replicaA);
+        stopAndAwaitRemoval(replicaB);
+        cutOffFromController(primary);
+        controller.setNodeState(primary.getName(), NodeState.ABSENT);
+        replicaA.startProcess();
+        scheduler.runFor(100);
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
+        network.unblockAllLinks();
+        network.blockLink(SimulatedController.ADDRESS, primary.getName());
+        cluster.runUntil("the old primary joins the new history", () -> isInSyncSet(primary));
 
-primary.cutPower();
-replicaB.cutPower();
-scheduler.runFor(3_000);
-controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
-scheduler.runFor(1_000);
-assertThat(replicaA.getProcess().findStore(shardId).readBatches(0, retrySeqNo, Integer.MAX_VALUE)).extracting(Batch::getFirstSeqNo).containsExactly(retrySeqNo);
-}
+        replicaA.cutPower();
+        primary.getProcess().reportCorruption(shardId);
+        scheduler.runFor(1_000);
+        assertThat(getStatus(primary).globalCheckpoint()).isPositive();
+    }
 
-/** Writes one document and lowers the replica count. Returns the node whose copy is to leave. */
+    @Test
+    void forcedPromotionKeepsOnlyTheRetryOfARolledBackWrite() {
+        network.holdMessages(matchSlot(replicaB, 0));
+        Reply<WriteResults> reply = sendWrite(List.of(WriteItem.GENERATED));
+        scheduler.runFor(15);
+        replicaA.cutPower();
+        promoteCopy(replicaB);
+        blockClients();
+        cluster.runUntil("the copy is removed", () -> !isInSyncSet(replicaA));
+        network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.Replicate replicate
+                && replicate.delivery() == ToReplica.Delivery.CATCH_UP);
+        replicaA.startProcess();
+        scheduler.runFor(1_000);
+        network.unblockAllLinks();
+        long retrySeqNo = awaitResult(reply).getSeqNo(0);
+        scheduler.runFor(15);
+        assertThat(replicaA.getProcess().findStore(shardId).getTailSeqNosAbove(-1))
+                .containsExactly(0L, retrySeqNo);
+
+        primary.cutPower();
+        replicaB.cutPower();
+        scheduler.runFor(3_000);
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
+        scheduler.runFor(1_000);
+        assertThat(replicaA.getProcess().findStore(shardId).readBatches(0, retrySeqNo, Integer.MAX_VALUE))
+                .extracting(Batch::getFirstSeqNo)
+                .containsExactly(retrySeqNo);
+    }
+
+    /** Writes one document and lowers the replica count. Returns the node whose copy is to leave. */
     private SimulatedNode retireReplica() {
         indexDocument("a");
         scheduler.runFor(1_000);

@@ -1,10 +1,9 @@
 package io.seqstore.simulator.scenario;
 
-import io.seqstore.common.batch.WriteItem;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.controller.state.Command;
@@ -12,6 +11,7 @@ import io.seqstore.replication.port.RecoveryStatus;
 import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -78,33 +78,34 @@ class RestartScenarioTest extends Scenario {
     }
 
     @Test
-void imageWithRecordsThatTheDiskLostIsNotPromoted() {
-replicaA.saveDiskImage();
-network.holdMessages(envelope -> envelope.sender().equals(replicaA.getName()) || envelope.receiver().equals(replicaB.getName()));
-sendWrite(Collections.nCopies(100, WriteItem.GENERATED));
-scheduler.runFor(20);
-replicaA.saveDiskImage();
-blockClients();
-cluster.getNodes().forEach(SimulatedNode::cutPower);
-network.stopHolding();
-// The first image stands for a disk that lost the unacknowledged batch with its power.
-replicaA.restoreDiskImage(false);
-List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
-scheduler.runFor(20_000);
-network.unblockAllLinks();
-long seqNo = indexDocument("a").getSeqNo(0);
+    void imageWithRecordsThatTheDiskLostIsNotPromoted() {
+        replicaA.saveDiskImage();
+        network.holdMessages(envelope -> envelope.sender().equals(replicaA.getName())
+                || envelope.receiver().equals(replicaB.getName()));
+        sendWrite(Collections.nCopies(100, WriteItem.GENERATED));
+        scheduler.runFor(20);
+        replicaA.saveDiskImage();
+        blockClients();
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        network.stopHolding();
+        // The first image stands for a disk that lost the unacknowledged batch with its power.
+        replicaA.restoreDiskImage(false);
+        List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
+        scheduler.runFor(20_000);
+        network.unblockAllLinks();
+        long seqNo = indexDocument("a").getSeqNo(0);
 
-replicaB.cutPower();
-replicaA.restoreDiskImage(true);
-replicaA.startProcess();
-scheduler.runFor(20_000);
-assertThat(getStatus(replicaA).primary()).isFalse();
-cluster.getNodes().forEach(SimulatedNode::startProcess);
-assertSeqNoOnAllCopies("a", seqNo);
-}
+        replicaB.cutPower();
+        replicaA.restoreDiskImage(true);
+        replicaA.startProcess();
+        scheduler.runFor(20_000);
+        assertThat(getStatus(replicaA).primary()).isFalse();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
 
-@Test
-void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
+    @Test
+    void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
         cluster.getModel(shardId).abandonHistory();
         restartAloneFromOldImage(false);
         replicaB.startProcess();
@@ -117,30 +118,30 @@ void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
     }
 
     @Test
-void conflictIsReportedIfBothHistoriesFilledTheSameSlotsAfterAFailover() {
-cluster.getModel(shardId).abandonHistory();
-indexDocument("a");
-replicaA.saveDiskImage();
-promoteCopy(replicaB);
-long seqNo = indexDocument("lost").getSeqNo(0);
-scheduler.runFor(1_000);
-cluster.getNodes().forEach(SimulatedNode::cutPower);
-replicaA.restoreDiskImage(false);
-primary.eraseDisk();
-List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
-scheduler.runFor(20_000);
-assertThat(indexDocument("other").getSeqNo(0)).isEqualTo(seqNo);
+    void conflictIsReportedIfBothHistoriesFilledTheSameSlotsAfterAFailover() {
+        cluster.getModel(shardId).abandonHistory();
+        indexDocument("a");
+        replicaA.saveDiskImage();
+        promoteCopy(replicaB);
+        long seqNo = indexDocument("lost").getSeqNo(0);
+        scheduler.runFor(1_000);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        replicaA.restoreDiskImage(false);
+        primary.eraseDisk();
+        List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
+        scheduler.runFor(20_000);
+        assertThat(indexDocument("other").getSeqNo(0)).isEqualTo(seqNo);
 
-replicaB.startProcess();
-replicaB.getProcess().expectFailures();
-scheduler.runFor(20_000);
-assertThat(getStatus(replicaB).failure()).contains("history conflict");
-assertThat(getStatus(replicaB).globalCheckpoint()).isEqualTo(seqNo);
-assertThat(isInSyncSet(replicaB)).isFalse();
-}
+        replicaB.startProcess();
+        replicaB.getProcess().expectFailures();
+        scheduler.runFor(20_000);
+        assertThat(getStatus(replicaB).failure()).contains("history conflict");
+        assertThat(getStatus(replicaB).globalCheckpoint()).isEqualTo(seqNo);
+        assertThat(isInSyncSet(replicaB)).isFalse();
+    }
 
-@Test
-void filesRecreatedDuringAnAdmissionAreNotPromoted() {
+    @Test
+    void filesRecreatedDuringAnAdmissionAreNotPromoted() {
         indexDocument("a");
         stopAndAwaitRemoval(replicaA);
         network.blockLink(primary.getName(), SimulatedController.ADDRESS);

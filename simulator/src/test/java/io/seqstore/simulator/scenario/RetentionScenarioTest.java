@@ -99,29 +99,32 @@ class RetentionScenarioTest extends Scenario {
     }
 
     @Test
-void fileCopyDoesNotStartWhileATaskOfTheSupersededOneIsPending() {
-overwriteWithoutReplicaA();
-compactAfter(2 * RETENTION_MILLIS);
-replicaA.startProcess();
-cluster.runUntil("the copy is open", () -> getStatus(replicaA) != null);
-Runnable releaseTask = replicaA.getProcess().holdNextTask();
-cluster.runUntil("the first file copy begins", () -> getStatus(replicaA).recovery() != null && getStatus(replicaA).recovery().stage() == RecoveryStatus.Stage.FILE_COPY);
+    void fileCopyDoesNotStartWhileATaskOfTheSupersededOneIsPending() {
+        overwriteWithoutReplicaA();
+        compactAfter(2 * RETENTION_MILLIS);
+        replicaA.startProcess();
+        cluster.runUntil("the copy is open", () -> getStatus(replicaA) != null);
+        Runnable releaseTask = replicaA.getProcess().holdNextTask();
+        cluster.runUntil(
+                "the first file copy begins",
+                () -> getStatus(replicaA).recovery() != null
+                        && getStatus(replicaA).recovery().stage() == RecoveryStatus.Stage.FILE_COPY);
 
-// The held task deletes every received file that is not part of the first snapshot.
-long seqNo = indexDocument("b").getSeqNo(0);
-promoteCopy(replicaB);
-scheduler.runUntil(() -> getStatus(replicaA).recovery().receivedFileBytes() > 0, 1_000);
-assertThat(getStatus(replicaA).recovery().sourceNode()).isEqualTo(replicaB.getName());
-assertThat(getStatus(replicaA).recovery().receivedFileBytes()).isZero();
+        // The held task deletes every received file that is not part of the first snapshot.
+        long seqNo = indexDocument("b").getSeqNo(0);
+        promoteCopy(replicaB);
+        scheduler.runUntil(() -> getStatus(replicaA).recovery().receivedFileBytes() > 0, 1_000);
+        assertThat(getStatus(replicaA).recovery().sourceNode()).isEqualTo(replicaB.getName());
+        assertThat(getStatus(replicaA).recovery().receivedFileBytes()).isZero();
 
-releaseTask.run();
-assertSeqNoOnAllCopies("b", seqNo);
-RecoveryStatus recovery = getStatus(replicaA).recovery();
-assertThat(recovery.receivedFileBytes()).isEqualTo(recovery.totalFileBytes());
-}
+        releaseTask.run();
+        assertSeqNoOnAllCopies("b", seqNo);
+        RecoveryStatus recovery = getStatus(replicaA).recovery();
+        assertThat(recovery.receivedFileBytes()).isEqualTo(recovery.totalFileBytes());
+    }
 
-@Test
-void compactedTombstoneRejectsOlderVersionsUntilItExpires() {
+    @Test
+    void compactedTombstoneRejectsOlderVersionsUntilItExpires() {
         WriteItem olderWrite = new WriteItem(WriteAction.INDEX, "a", null, -1, 0, VersionType.EXTERNAL, 3);
         writeItems(new WriteItem(WriteAction.DELETE, "a", null, -1, 0, VersionType.EXTERNAL, 5));
         compactAfter(55_000);
@@ -169,8 +172,12 @@ void compactedTombstoneRejectsOlderVersionsUntilItExpires() {
         overwriteWithoutReplicaA();
         compactAfter(2 * RETENTION_MILLIS);
         replicaA.setSyncMillis(100);
-        replicaA.saveDiskImage();
+        // An image from an earlier incarnation would be recognized without its log position.
+        network.blockLink(primary.getName(), replicaA.getName());
         replicaA.startProcess();
+        scheduler.runFor(1_000);
+        replicaA.saveDiskImage();
+        network.unblockAllLinks();
         cluster.runUntil("the copy is admitted", () -> isInSyncSet(replicaA));
 
         cluster.getNodes().forEach(SimulatedNode::cutPower);

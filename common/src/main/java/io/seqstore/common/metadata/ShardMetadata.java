@@ -78,7 +78,11 @@ public record ShardMetadata(
                 shardId, term, nodeName, inSyncVersion + 1, historyId, inSyncCopies, assignedCopies, null);
     }
 
-    public ShardMetadata withPrimaryTerm(long term) {
+    public ShardMetadata withInSyncVersion(long version) {
+return new ShardMetadata(shardId, primaryTerm, primaryNode, version, historyId, inSyncCopies, assignedCopies, handoffNode);
+}
+
+public ShardMetadata withPrimaryTerm(long term) {
         return new ShardMetadata(
                 shardId, term, primaryNode, inSyncVersion, historyId, inSyncCopies, assignedCopies, handoffNode);
     }

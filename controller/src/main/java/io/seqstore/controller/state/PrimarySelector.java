@@ -102,7 +102,7 @@ final class PrimarySelector {
                                 : copy);
         ShardMetadata updated = shard.withInSyncCopies(inSyncCopies.toList());
         if (pending.clearMetadataLost()) {
-            updated = updated.withPrimaryTerm(shard.primaryTerm() + Command.AcceptMetadataLoss.SKIPPED_COUNT);
+            updated = skipLostTerms(updated);
             if (reports.size() < shard.assignedCopies().size()) {
                 // A copy that was not compared may be ahead, so this is the forced promotion of a stale copy.
                 updated = updated.withInSyncCopies(
@@ -113,7 +113,11 @@ final class PrimarySelector {
         return updated.withPrimary(best.nodeName());
     }
 
-    static InSyncCopy createInSyncCopy(ShardMetadata shard, String nodeName, long incarnation) {
+    static ShardMetadata skipLostTerms(ShardMetadata shard) {
+return shard.withPrimaryTerm(shard.primaryTerm() + Command.AcceptMetadataLoss.SKIPPED_COUNT);
+}
+
+static InSyncCopy createInSyncCopy(ShardMetadata shard, String nodeName, long incarnation) {
         return new InSyncCopy(requireNonNull(shard.findAssignedCopy(nodeName)).copyId(), nodeName, incarnation);
     }
 

@@ -121,7 +121,10 @@ final class ShardController {
         ShardMetadata updated = copy == null
                 ? copyPlanner.assignCopy(shard, node.name(), 0)
                 : shard.withAssignedCopy(AssignedCopy.of(copy.copyId(), node.name()));
-        InSyncCopy primary = PrimarySelector.createInSyncCopy(updated, node.name(), node.incarnation());
+        if (getPendingShard(shard.shardId()).clearMetadataLost()) {
+updated = PrimarySelector.skipLostTerms(updated);
+}
+InSyncCopy primary = PrimarySelector.createInSyncCopy(updated, node.name(), node.incarnation());
         editor.putShard(
                 updated.withInSyncCopies(List.of(primary)).withNextHistoryId().withPrimary(node.name()));
     }
@@ -131,7 +134,8 @@ final class ShardController {
         copyPlanner.skipCopyIds();
         for (ShardMetadata shard : editor.getMetadata().getShards()) {
             getPendingShard(shard.shardId()).markMetadataLost();
-            editor.putShard(shard.withPrimary(null));
+            // A running copy reports only once per inSyncVersion, which it may have done for a lost one.
+editor.putShard(shard.withInSyncVersion(shard.inSyncVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT).withPrimary(null));
         }
     }
 

@@ -92,4 +92,4 @@ lost because its faults are now a smaller share of more kinds.
 
 The other five mutations restore bugs from [013](013-simulator.md) (seeds 231, 1506, 1100166, 22131736 and 30082100). Faults at
 protocol stages were expected to make them common, but neither version caught any within 140 s. Four have a scenario. The
-overlap of two file copies (1100166) has no regression test.
+overlap of two file copies (1100166) got one later, in [211](211-history-conflicts-and-forced-promotion.md).

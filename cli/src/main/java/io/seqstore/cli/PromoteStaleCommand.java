@@ -31,6 +31,9 @@ final class PromoteStaleCommand implements Callable<Integer> {
             description = "Discard the acknowledged writes that the copy lacks. Without it, only explain the shard.")
     boolean acceptDataLoss;
 
+    @Option(names = "--empty", description = "Start the shard without documents, on a node that has no readable copy.")
+    boolean empty;
+
     @Override
     public Integer call() throws IOException {
         ObjectNode shard =
@@ -44,7 +47,9 @@ final class PromoteStaleCommand implements Callable<Integer> {
             ObjectNode body = RestClient.MAPPER.createObjectNode();
             body.putArray("commands")
                     .addObject()
-                    .set("allocate_stale_primary", shard.put("node", nodeName).put("accept_data_loss", true));
+                    .set(
+                            empty ? "allocate_empty_primary" : "allocate_stale_primary",
+                            shard.put("node", nodeName).put("accept_data_loss", true));
             client.requestJson("POST", "/_cluster/reroute", body);
             System.out.println(
                     nodeName + " is the primary of shard " + shardNumber + " of " + index + ", in a new history");

@@ -110,7 +110,7 @@ public final class Server implements AutoCloseable {
         HealthEndpoint health = new HealthEndpoint(
                 node.getSettings().get(NodeSettings.CLUSTER_NAME), metadataAccess, this::waitForMembership);
         health.register(router);
-        AllocationEndpoints.register(router, node.getController());
+        AllocationEndpoints.register(router, node.getController(), node.getAdminService());
         new WriteEndpoints(
                         catalog,
                         node.getWriteService(),

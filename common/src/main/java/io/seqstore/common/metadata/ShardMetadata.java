@@ -79,10 +79,11 @@ public record ShardMetadata(
     }
 
     public ShardMetadata withInSyncVersion(long version) {
-return new ShardMetadata(shardId, primaryTerm, primaryNode, version, historyId, inSyncCopies, assignedCopies, handoffNode);
-}
+        return new ShardMetadata(
+                shardId, primaryTerm, primaryNode, version, historyId, inSyncCopies, assignedCopies, handoffNode);
+    }
 
-public ShardMetadata withPrimaryTerm(long term) {
+    public ShardMetadata withPrimaryTerm(long term) {
         return new ShardMetadata(
                 shardId, term, primaryNode, inSyncVersion, historyId, inSyncCopies, assignedCopies, handoffNode);
     }

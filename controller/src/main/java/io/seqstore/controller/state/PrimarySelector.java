@@ -114,10 +114,10 @@ final class PrimarySelector {
     }
 
     static ShardMetadata skipLostTerms(ShardMetadata shard) {
-return shard.withPrimaryTerm(shard.primaryTerm() + Command.AcceptMetadataLoss.SKIPPED_COUNT);
-}
+        return shard.withPrimaryTerm(shard.primaryTerm() + Command.AcceptMetadataLoss.SKIPPED_COUNT);
+    }
 
-static InSyncCopy createInSyncCopy(ShardMetadata shard, String nodeName, long incarnation) {
+    static InSyncCopy createInSyncCopy(ShardMetadata shard, String nodeName, long incarnation) {
         return new InSyncCopy(requireNonNull(shard.findAssignedCopy(nodeName)).copyId(), nodeName, incarnation);
     }
 

@@ -122,9 +122,9 @@ final class ShardController {
                 ? copyPlanner.assignCopy(shard, node.name(), 0)
                 : shard.withAssignedCopy(AssignedCopy.of(copy.copyId(), node.name()));
         if (getPendingShard(shard.shardId()).clearMetadataLost()) {
-updated = PrimarySelector.skipLostTerms(updated);
-}
-InSyncCopy primary = PrimarySelector.createInSyncCopy(updated, node.name(), node.incarnation());
+            updated = PrimarySelector.skipLostTerms(updated);
+        }
+        InSyncCopy primary = PrimarySelector.createInSyncCopy(updated, node.name(), node.incarnation());
         editor.putShard(
                 updated.withInSyncCopies(List.of(primary)).withNextHistoryId().withPrimary(node.name()));
     }
@@ -135,7 +135,8 @@ InSyncCopy primary = PrimarySelector.createInSyncCopy(updated, node.name(), node
         for (ShardMetadata shard : editor.getMetadata().getShards()) {
             getPendingShard(shard.shardId()).markMetadataLost();
             // A running copy reports only once per inSyncVersion, which it may have done for a lost one.
-editor.putShard(shard.withInSyncVersion(shard.inSyncVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT).withPrimary(null));
+            editor.putShard(shard.withInSyncVersion(shard.inSyncVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT)
+                    .withPrimary(null));
         }
     }
 

@@ -137,20 +137,21 @@ class ControllerStateMachineTest {
     }
 
     @Test
-void forcedPromotionAfterAMetadataLossSkipsTheLostTermsAndVersions() {
-cluster.setNodeState(NodeState.ABSENT, holders);
-cluster.restartNode(primary, "new-disk", 0);
-cluster.applyCommand(new Command.AcceptMetadataLoss(1));
-cluster.applyCommand(new Command.PromoteStaleCopy(getShard().shardId(), 1, primary));
-assertThat(List.of(getShard().primaryTerm(), getShard().inSyncVersion())).allMatch(number -> number > Command.AcceptMetadataLoss.SKIPPED_COUNT);
+    void forcedPromotionAfterAMetadataLossSkipsTheLostTermsAndVersions() {
+        cluster.setNodeState(NodeState.ABSENT, holders);
+        cluster.restartNode(primary, "new-disk", 0);
+        cluster.applyCommand(new Command.AcceptMetadataLoss(1));
+        cluster.applyCommand(new Command.PromoteStaleCopy(getShard().shardId(), 1, primary));
+        assertThat(List.of(getShard().primaryTerm(), getShard().inSyncVersion()))
+                .allMatch(number -> number > Command.AcceptMetadataLoss.SKIPPED_COUNT);
 
-cluster.restartNode(primary, "new-disk", 0);
-reportCopy(primary, true, 5);
-assertThat(getShard().primaryNode()).isEqualTo(primary);
-assertThat(getShard().historyId()).isEqualTo(2);
-}
+        cluster.restartNode(primary, "new-disk", 0);
+        reportCopy(primary, true, 5);
+        assertThat(getShard().primaryNode()).isEqualTo(primary);
+        assertThat(getShard().historyId()).isEqualTo(2);
+    }
 
-private NodeMetadata registerPrimaryFromDisk(long diskIncarnation) {
+    private NodeMetadata registerPrimaryFromDisk(long diskIncarnation) {
         NodeMetadata node = cluster.getMetadata().getNode(primary);
         cluster.applyCommand(new Command.RegisterNode(
                 node.descriptor(), node.incarnation(), -node.incarnation(), "disk", diskIncarnation, 0));

@@ -14,6 +14,7 @@ import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.state.Command;
+import io.seqstore.node.admin.AdminService;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -30,12 +31,15 @@ public final class AllocationEndpoints {
 
     private final ControllerClient controller;
 
-    private AllocationEndpoints(ControllerClient controller) {
+    private final AdminService admin;
+
+    private AllocationEndpoints(ControllerClient controller, AdminService admin) {
+        this.admin = admin;
         this.controller = controller;
     }
 
-    public static void register(Router router, ControllerClient controller) {
-        var endpoints = new AllocationEndpoints(controller);
+    public static void register(Router router, ControllerClient controller, AdminService admin) {
+        var endpoints = new AllocationEndpoints(controller, admin);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET,POST", "/_cluster/allocation/explain")
                 .acceptParameters("include_yes_decisions")
                 .handleAsync(request -> {
@@ -74,7 +78,8 @@ public final class AllocationEndpoints {
         ObjectNode body = request.parseJsonBody();
         return controller
                 .fetchLatestMetadata()
-                .thenCompose(metadata -> controller.executeCommand(RerouteParser.parseCommand(metadata, body)))
+                .thenCompose(metadata -> RerouteParser.parseCommand(admin, metadata, body))
+                .thenCompose(controller::executeCommand)
                 .thenApply(metadata -> RestResponse.ofAcknowledged());
     }
 

@@ -8,13 +8,15 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
+import io.seqstore.node.admin.AdminService;
 import io.seqstore.search.query.JsonFields;
+import java.util.concurrent.CompletableFuture;
 
 /** Parses the body of {@code _cluster/reroute}. It takes one command, so that a request succeeds or fails as a whole. */
 final class RerouteParser {
     private RerouteParser() {}
 
-    static Command parseCommand(ClusterMetadata metadata, ObjectNode body) {
+    static CompletableFuture<Command> parseCommand(AdminService admin, ClusterMetadata metadata, ObjectNode body) {
         JsonNode commands =
                 JsonFields.ofSupportedKeys("reroute", body, "commands").requireNode("commands");
         if (commands.size() != 1 || commands.path(0).properties().size() != 1) {
@@ -26,17 +28,19 @@ final class RerouteParser {
         return switch (name) {
             case "move" -> {
                 var move = JsonFields.ofSupportedKeys(name, arguments, "index", "shard", "from_node", "to_node");
-                yield new Command.MoveCopy(
+                yield CompletableFuture.completedFuture(new Command.MoveCopy(
                         parseShard(metadata, move).shardId(),
                         move.requireString("from_node"),
-                        move.requireString("to_node"));
+                        move.requireString("to_node")));
             }
             case "move_primary" -> {
                 var move = JsonFields.ofSupportedKeys(name, arguments, "index", "shard", "to_node");
-                yield new Command.MovePrimary(parseShard(metadata, move).shardId(), move.requireString("to_node"));
+                yield CompletableFuture.completedFuture(
+                        new Command.MovePrimary(parseShard(metadata, move).shardId(), move.requireString("to_node")));
             }
             case "allocate_stale_primary", "allocate_empty_primary" ->
                 parsePromotion(
+                        admin,
                         metadata,
                         description,
                         JsonFields.ofSupportedKeys(name, arguments, "index", "shard", "node", "accept_data_loss"),
@@ -56,17 +60,15 @@ final class RerouteParser {
         return metadata.getShard(new ShardId(index.indexId(), shardNumber));
     }
 
-    private static Command parsePromotion(
-            ClusterMetadata metadata, String description, JsonFields command, boolean expectsCopy) {
+    private static CompletableFuture<Command> parsePromotion(
+            AdminService admin, ClusterMetadata metadata, String description, JsonFields command, boolean expectsCopy) {
         ShardMetadata shard = parseShard(metadata, command);
         String nodeName = command.requireString("node");
         if (!command.getBoolean("accept_data_loss", false)) {
             throw StoreException.ofIllegalArgument(
                     description + " can lose acknowledged writes, and requires [accept_data_loss] to be true");
-        } else if ((shard.findAssignedCopy(nodeName) != null) != expectsCopy) {
-            throw StoreException.ofIllegalArgument(description + " does not apply: node [" + nodeName + "] has "
-                    + (expectsCopy ? "no" : "a") + " copy of " + metadata.describeShard(shard.shardId()));
         }
-        return new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName);
+        var promotion = new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName);
+        return new PromotionGuard(admin, metadata, promotion).checkCopy(expectsCopy);
     }
 }

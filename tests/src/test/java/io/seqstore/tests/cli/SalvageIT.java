@@ -10,6 +10,7 @@ import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,14 +70,17 @@ class SalvageIT {
             lostIds.forEach(expectedValues::remove);
             cluster.launchNodes("node-1");
             waitUntil("the node has joined", () -> client.get("/_health/ready").status() == 200);
-            runSeqstore(
-                            "promote-stale",
-                            "--url=" + client.getBaseUrl(),
-                            "--index=logs",
-                            "--shard=0",
-                            "--node=node-1",
-                            "--accept-data-loss")
-                    .requireStatus(0);
+            List<String> promotion = new ArrayList<>(List.of(
+                    "promote-stale",
+                    "--url=" + client.getBaseUrl(),
+                    "--index=logs",
+                    "--shard=0",
+                    "--node=node-1",
+                    "--accept-data-loss"));
+            assertThat(runSeqstore(promotion.toArray(String[]::new)).requireStatus(1))
+                    .contains("no readable copy", "--empty");
+            promotion.add("--empty");
+            runSeqstore(promotion.toArray(String[]::new)).requireStatus(0);
             for (Path file : listFiles(outputDirectory)) {
                 JsonNode response = client.post("/logs/_bulk?refresh", Files.readAllBytes(file))
                         .requireSuccess();

@@ -1,8 +1,8 @@
 # Second review of the search code
 
-A scroll could lose a whole shard and `search_after` could skip or repeat hits; these and nine smaller defects are fixed, and expensive searches slow ingest but do not stall it.
+A scroll could lose a whole shard and `search_after` could skip or repeat hits; these and twelve smaller defects are fixed, and expensive searches slow ingest but do not stall it.
 
-All code of mappings, queries, aggregations, fetching, segments and distributed search was read. About 230 requests on the suspected cases went to both
+All code of mappings, queries, aggregations, fetching, segments and distributed search was read. About 290 requests on the suspected cases went to both
 seqstore and OpenSearch 3.5.
 
 ## Scrolls
@@ -45,6 +45,9 @@ Each shard parsed the values by its own type of the field, so shards could disag
 - `terms` on `date_nanos` returned several buckets with one key, and `cardinality` counted nanoseconds. Both now use milliseconds.
 - A numeric `missing` of a date sort went through the field's format, so `2000` was a year.
 - Query strings were lenient, and `*` matched every document, although `index.query.default_field` listed fields. `status:(500 502)` then found nothing without an error.
+- `exists` missed the members of an object that a pattern named, or whose path also held scalars.
+- An empty string in a numeric field did not become its `null_value`.
+- `fields` omitted a date that was an epoch number with a fraction or an exponent.
 - `-0.0` in a query lost its sign.
 - A value that fitted a dynamic `long` was refused if the field also had booleans.
 - Sort modes such as `sum` were refused if one shard lacked the field.

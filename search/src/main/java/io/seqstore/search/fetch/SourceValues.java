@@ -1,5 +1,6 @@
 package io.seqstore.search.fetch;
 
+import io.seqstore.search.mapping.FieldKind;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.index.SearchField;
@@ -18,10 +19,7 @@ final class SourceValues {
     SourceValues(SearchField field, FieldCatalog catalog) {
         mapping = field.getMapping();
         String name = field.getName();
-        String parentName = Mapping.getParentPath(name);
-        boolean isMultiField = catalog.getVariants(parentName).stream()
-                .anyMatch(parent -> parent.multiFields().contains(mapping));
-        String path = isMultiField ? parentName : name;
+        String path = catalog.isMultiField(mapping) ? Mapping.getParentPath(name) : name;
         sourcePaths.add(path);
         catalog.getMapping().getFields().stream()
                 .filter(other -> other.getCopyTargets().contains(path))
@@ -47,7 +45,8 @@ final class SourceValues {
     }
 
     private void collectValue(JsonNode node, List<JsonNode> values) {
-        if (node.isNull()) {
+        boolean isNumberField = mapping.kind() == FieldKind.LONG || mapping.kind().isFloatingPoint();
+if (node.isNull() || (isNumberField && node.isTextual() && node.asText().isEmpty())) {
             if (mapping.getNullValue() != null) {
                 values.add(TextNode.valueOf(mapping.getNullValue()));
             }

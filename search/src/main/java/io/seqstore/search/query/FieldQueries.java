@@ -1,5 +1,6 @@
 package io.seqstore.search.query;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongArrayList;
@@ -95,9 +96,8 @@ public final class FieldQueries {
             return Queries.ALL;
         }
         rejectUnindexedMetadata(context, pattern);
-        boolean isObject = !Wildcards.isPattern(pattern) && context.getView().getField(pattern) == null;
-        List<Query> queries = context.expandFieldPattern(isObject ? pattern + ".*" : pattern).stream()
-                .flatMap(name -> context.getView().getFieldVariants(name).stream())
+        FieldCatalog catalog = context.getView().getCatalog();
+List<Query> queries = Stream.concat(streamFields(context, pattern), streamFields(context, pattern + ".*").filter(field -> !catalog.isMultiField(field.getMapping()) && !Wildcards.matches(pattern, field.getName())))
                 .filter(field ->
                         field.getMapping().isSearchable() || field.getName().equals(pattern))
                 .map(SearchField::newExistsQuery)
@@ -105,7 +105,10 @@ public final class FieldQueries {
         return new ConstantScoreQuery(Queries.combineClauses(queries, BooleanClause.Occur.SHOULD));
     }
 
-    static Query createTermQuery(QueryContext context, String name, JsonNode value) {
+    private static Stream<SearchField> streamFields(QueryContext context, String pattern) {
+return context.expandFieldPattern(pattern).stream().flatMap(name -> context.getView().getFieldVariants(name).stream()); }
+
+static Query createTermQuery(QueryContext context, String name, JsonNode value) {
         return isVirtualField(name)
                 ? createTermsQuery(context, name, List.of(value))
                 : createQuery(

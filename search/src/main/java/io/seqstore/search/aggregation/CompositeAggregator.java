@@ -2,20 +2,17 @@ package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the lowest {@code size} keys. The highest kept key only decreases, so an evicted key never returns and counts are exact. */
@@ -24,10 +21,9 @@ final class CompositeAggregator extends BucketAggregator {
     private static final int MAX_EVICTED_BUCKET_COUNT = 1024;
 
     private static final int UNASSIGNED_BUCKET = -1;
-    private static final long MAX_CACHED_TERM_BYTES = 2 << 20;
 
     private final CompositeAggregation aggregation;
-    private final List<SourceReader> readers = new ArrayList<>();
+    private final List<CompositeSourceReader> readers = new ArrayList<>();
     private final NavigableMap<List<@Nullable TypedValue>, Integer> bucketsByKey;
     private final List<@Nullable TypedValue> afterKey = new ArrayList<>();
     private final List<@Nullable TypedValue> currentKey = new ArrayList<>();
@@ -44,7 +40,7 @@ final class CompositeAggregator extends BucketAggregator {
         for (CompositeSource source : aggregation.sources()) {
             context.reserveBytes(12L * DocumentBatch.CAPACITY);
             ValueSource values = source.resolveValues(context);
-            readers.add(new SourceReader(source, values));
+            readers.add(new CompositeSourceReader(source, values, context));
             currentKey.add(null);
             if (after != null) {
                 afterKey.add(source.parseValue(after.get(source.name()), values));
@@ -71,7 +67,7 @@ final class CompositeAggregator extends BucketAggregator {
 
     @Override
     void openSegment(LeafReaderContext segment) throws IOException {
-        for (SourceReader reader : readers) {
+        for (CompositeSourceReader reader : readers) {
             reader.openSegment(segment);
         }
     }
@@ -94,14 +90,13 @@ final class CompositeAggregator extends BucketAggregator {
 
     @Override
     void assignKeys(DocumentBatch batch) throws IOException {
-        for (SourceReader reader : readers) {
-            reader.valueCount = reader.column.readValues(batch);
-            reader.nextIndex = 0;
+        for (CompositeSourceReader reader : readers) {
+            reader.startBatch();
         }
-        for (int position = 0; position < batch.count; position++) {
-            for (SourceReader reader : readers) {
-                reader.readDocument(position);
-            }
+        CompositeSourceReader first = readers.getFirst();
+        for (int position = first.findCompetitivePosition(batch, 0);
+                position < batch.count;
+                position = first.findCompetitivePosition(batch, position + 1)) {
             addCombinations(batch, position, 0);
         }
     }
@@ -115,10 +110,13 @@ final class CompositeAggregator extends BucketAggregator {
         if (afterComparison < 0
                 || (bucketsByKey.size() == aggregation.size()
                         && aggregation.compareKeys(currentKey, bucketsByKey.lastKey(), length) > 0)) {
+            if (length == 1) {
+                readers.getFirst().excludeKey(currentKey.getFirst(), afterComparison < 0);
+            }
             return;
         }
         if (length < readers.size()) {
-            List<@Nullable TypedValue> values = readers.get(length).documentKeys;
+            List<@Nullable TypedValue> values = readers.get(length).readKeys(batch, position);
             for (int index = 0; index < values.size(); index++) {
                 currentKey.set(length, values.get(index));
                 addCombinations(batch, position, length + 1);
@@ -161,60 +159,5 @@ final class CompositeAggregator extends BucketAggregator {
             result.buckets.put(entry.getKey(), buildBucket(parentBucket, entry.getValue()));
         }
         return result;
-    }
-
-    private final class SourceReader {
-        final Column column;
-        final List<@Nullable TypedValue> documentKeys = new ArrayList<>();
-        int valueCount;
-        int nextIndex;
-        private final CompositeSource source;
-        private final ValueType type;
-        private @Nullable TypedValue[] termsByOrdinal = new TypedValue[0];
-        private long termBytes;
-
-        SourceReader(CompositeSource source, ValueSource values) {
-            this.source = source;
-            this.type = values.getType();
-            this.column = new Column(values);
-        }
-
-        void openSegment(LeafReaderContext segment) throws IOException {
-            column.openSegment(segment);
-            reserveTermBytes((long) Long.BYTES * column.getOrdinalCount() - termBytes);
-            termsByOrdinal = new TypedValue[column.getOrdinalCount()];
-        }
-
-        /** Fills {@link #documentKeys} without duplicates. */
-        void readDocument(int position) throws IOException {
-            documentKeys.clear();
-            while (nextIndex < valueCount && column.positions[nextIndex] == position) {
-                long value = column.values[nextIndex++];
-                TypedValue key = type.isBinary() ? lookUpTerm((int) value) : source.toKey(type, value);
-                if (documentKeys.isEmpty() || !key.equals(documentKeys.getLast())) {
-                    documentKeys.add(key);
-                }
-            }
-            if (documentKeys.isEmpty() && source.includesMissing()) {
-                documentKeys.add(null);
-            }
-        }
-
-        private TypedValue lookUpTerm(int ordinal) throws IOException {
-            TypedValue term = termsByOrdinal[ordinal];
-            if (term == null) {
-                term = TypedValue.ofBytes(type, BytesRef.deepCopyOf(column.lookUpOrdinal(ordinal)));
-                if (termBytes < (long) Long.BYTES * termsByOrdinal.length + MAX_CACHED_TERM_BYTES) {
-                    reserveTermBytes(80L + term.bytes().length);
-                    termsByOrdinal[ordinal] = term;
-                }
-            }
-            return term;
-        }
-
-        private void reserveTermBytes(long byteCount) {
-            context.reserveBytes(byteCount);
-            termBytes += byteCount;
-        }
     }
 }

@@ -21,6 +21,7 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * The {@code filters} aggregation, and its single-bucket forms {@code filter} and {@code missing}.
@@ -30,6 +31,9 @@ import org.apache.lucene.util.Bits;
 record FiltersAggregation(
         String type, List<QueryDefinition> filters, List<String> names, Layout layout, Aggregations children)
         implements Aggregation {
+    /** Testing one match against a filter costs about as much as running the filter on this many documents. */
+    private static final int DOCUMENTS_PER_LOOKUP = 32;
+
     enum Layout {
         SINGLE_BUCKET,
         ANONYMOUS_ARRAY,
@@ -83,9 +87,38 @@ record FiltersAggregation(
 
             @Override
             void openSegment(LeafReaderContext segment) throws IOException {
+                if (!topLevel) {
+                    openFilters(segment);
+                }
+            }
+
+            private void openFilters(LeafReaderContext segment) throws IOException {
                 for (int key = 0; key < matches.length; key++) {
                     matches[key] = new SegmentMatches(context.getShard(), segment, weights.get(key)).toSequentialBits();
                 }
+            }
+
+            @Override
+            public void collectSegment(SegmentMatches queryMatches) throws IOException {
+                LeafReaderContext segment = queryMatches.getSegment();
+                if (isCountOnly()
+                        && queryMatches.getKnownCount() > segment.reader().maxDoc() / DOCUMENTS_PER_LOOKUP) {
+                    countIntersections(segment, queryMatches.toBitSet());
+                } else {
+                    openFilters(segment);
+                    queryMatches.forEachBatch(this::collectBatch);
+                }
+            }
+
+            private void countIntersections(LeafReaderContext segment, FixedBitSet queryBits) throws IOException {
+                FixedBitSet otherBits = queryBits.clone();
+                for (int key = 0; key < matches.length; key++) {
+                    FixedBitSet filterBits =
+                            new SegmentMatches(context.getShard(), segment, weights.get(key)).toBitSet();
+                    addCount(key, FixedBitSet.intersectionCount(queryBits, filterBits));
+                    otherBits.andNot(filterBits);
+                }
+                addCount(matches.length, otherBits.cardinality());
             }
 
             @Override

@@ -29,7 +29,17 @@ final class RangeAggregation implements Aggregation {
             @Nullable JsonNode from,
             @Nullable JsonNode to) {}
 
-    private record Range(int index, double from, double to) {}
+    private record Range(int index, double from, double to) {
+        /** Tests the signs of differences, because branches on unsorted values are mispredicted. */
+        long countValues(ValueType type, long[] values, int valueCount) {
+            long count = 0;
+            for (int valueIndex = 0; valueIndex < valueCount; valueIndex++) {
+                double value = type.toDouble(values[valueIndex]) + 0.0; // Turns -0.0 into 0.0.
+                count += (~Double.doubleToRawLongBits(value - from) & Double.doubleToRawLongBits(value - to)) >>> 63;
+            }
+            return count;
+        }
+    }
 
     private final FieldOptions options;
     private final Aggregations children;
@@ -91,8 +101,14 @@ final class RangeAggregation implements Aggregation {
 
             @Override
             void assignKeys(DocumentBatch batch) throws IOException {
-                Arrays.fill(lastPositions, -1);
                 int valueCount = column.readValues(batch);
+                if (isCountOnly() && column.isDense()) {
+                    for (Range range : ranges) {
+                        addCount(range.index, range.countValues(type, column.values, valueCount));
+                    }
+                    return;
+                }
+                Arrays.fill(lastPositions, -1);
                 for (int index = 0; index < valueCount; index++) {
                     if (index % DocumentBatch.CAPACITY == 0) {
                         context.getShard().getTask().checkActive();

@@ -65,7 +65,9 @@ final class TermsAggregator extends BucketAggregator {
     /** Without sub-aggregations, counts by ordinal and translates each ordinal once. */
     @Override
     public void collectSegment(SegmentMatches matches) throws IOException {
-        if (!isCountOnly() || !source.getType().isBinary() || matches.getKnownCount() < column.getOrdinalCount() / 8) {
+        if (!isCountOnly()
+                || !source.getType().isBinary()
+                || matches.getKnownCount() < column.getOrdinalCount() / 128) {
             matches.forEachBatch(this::collectBatch);
             return;
         }
@@ -86,7 +88,8 @@ final class TermsAggregator extends BucketAggregator {
                 counts[(int) ordinals[index]]++;
             }
         });
-        for (int ordinal = 0; ordinal < column.getOrdinalCount(); ordinal++) {
+        int ordinalCount = column.getOrdinalCount();
+        for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
             if (counts[ordinal] > 0) {
                 countTerm(column.lookUpOrdinal(ordinal), counts[ordinal]);
             }

@@ -12,6 +12,7 @@ import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.BatchHits;
 import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.query.sort.HitBound;
 import io.seqstore.search.query.sort.HitOrder;
 import java.io.IOException;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code top_hits} aggregation, sorted by fields. Each shard renders the hits of the buckets that it returns. */
 record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetchOptions) implements Aggregation {
@@ -51,7 +53,7 @@ record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetch
         BatchHits batchHits = new BatchHits(order, context.shardIndex, context.getShard());
         HitRenderer renderer =
                 new HitRenderer(fetchOptions, _ -> MatchAllDocsQuery.INSTANCE, order, context.getShard());
-        BucketStates<Result> results = new BucketStates<>(context, 128, Result::new);
+        BucketStates<Result> results = new BucketStates<>(context, 256, Result::new);
         return new Aggregator() {
             @Override
             public void startSegment(LeafReaderContext segment) throws IOException {
@@ -66,8 +68,13 @@ record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetch
                     int position = reversed ? batch.count - 1 - index : index;
                     Result result = results.getOrCreate(batch.buckets[position]);
                     result.totalHits++;
-                    context.reserveBytes(
-                            result.offerHit(batchHits.createHit(batch, position, Float.NaN), NOT_RENDERED));
+                    if (result.bottom == null || result.bottom.compareDocument(batch, position) <= 0) {
+                        context.reserveBytes(
+                                result.offerHit(batchHits.createHit(batch, position, Float.NaN), NOT_RENDERED));
+                        result.bottom = result.hits.size() < from + size
+                                ? null
+                                : new HitBound(result.hits.lastKey(), batchHits);
+                    }
                 }
             }
 
@@ -88,6 +95,10 @@ record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetch
     private final class Result implements AggregationResult {
         final NavigableMap<Hit, byte[]> hits = new TreeMap<>(order);
         long totalHits;
+
+        /** While a shard collects: the last of {@link #hits}, once they are complete. */
+        @Nullable
+        HitBound bottom;
 
         /** Returns the growth in heap bytes. */
         long offerHit(Hit hit, byte[] json) {

@@ -202,7 +202,10 @@ final class HitFields {
     private TypedValue parseIndexedValue(SourceField variant, JsonNode value) {
         ValueType type = variant.inputFormat.getType();
         if (type.isDate()) {
-            return variant.inputFormat.parseLiteralDate(value.isDouble() && Double.isFinite(value.asDouble()) ? value.decimalValue().toPlainString() : value.asText());
+            return variant.inputFormat.parseLiteralDate(
+                    value.isDouble() && Double.isFinite(value.asDouble())
+                            ? value.decimalValue().toPlainString()
+                            : value.asText());
         }
         if (type == ValueType.STRING) {
             return TypedValue.ofBytes(type, variant.mapping.normalizeTerm(value.asText()));

@@ -3,6 +3,7 @@ package io.seqstore.search.index;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.segment.ExactPhraseQuery;
 import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.SparseBatchReader;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.FieldKind;
@@ -140,9 +141,16 @@ public final class SearchField {
         return terms == null ? null : terms.iterator();
     }
 
-    /** For numeric kinds: the value range of the leaf and of its blocks. Null if the leaf has no value. */
+    /** Returns null unless the field has values in the leaf, and some document has none or several. */
+    public @Nullable SparseBatchReader getSparseReader(LeafReader leaf) {
+        return leaf instanceof SegmentLeaf segment ? segment.getSparseReader(indexedName) : null;
+    }
+
+    /** Returns the range of values or ordinals of the leaf and of its blocks. Null if the leaf has no value. */
     public @Nullable DocValuesSkipper getSkipper(LeafReader leaf) throws IOException {
-        return leaf.getDocValuesSkipper(indexedName);
+        return !getKind().isNumeric() && leaf instanceof SegmentLeaf segment
+                ? segment.getOrdinalSkipper(indexedName)
+                : leaf.getDocValuesSkipper(indexedName);
     }
 
     private Query applyScoring(Query query) {

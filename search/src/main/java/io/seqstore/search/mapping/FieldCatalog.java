@@ -85,9 +85,11 @@ public final class FieldCatalog {
     }
 
     public boolean isMultiField(FieldMapping field) {
-return getVariants(Mapping.getParentPath(field.name())).stream().anyMatch(parent -> parent.multiFields().contains(field)); }
+        return getVariants(Mapping.getParentPath(field.name())).stream()
+                .anyMatch(parent -> parent.multiFields().contains(field));
+    }
 
-private void addVariant(FieldMapping field) {
+    private void addVariant(FieldMapping field) {
         List<FieldMapping> variants = variantsByName.computeIfAbsent(field.name(), _ -> new ArrayList<>(1));
         if (variants.stream().noneMatch(variant -> variant.kind() == field.kind())) {
             variants.add(field);

@@ -2,6 +2,8 @@ package io.seqstore.search.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.segment.SparseBatchReader;
 import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
 import java.util.Arrays;
@@ -36,6 +38,7 @@ public final class Column {
     private SortedSetDocValues terms = DocValues.emptySortedSet();
     private @Nullable LeafReader reader;
     private @Nullable NumericDocValues denseValues;
+    private @Nullable SparseBatchReader sparseReader;
     private int lastDocument;
 
     public Column(ValueSource source) {
@@ -54,20 +57,29 @@ public final class Column {
         for (int variant = 0; variant < numbers.length; variant++) {
             numbers[variant] = source.variants.get(variant).getNumericValues(leaf);
         }
-        DocValuesSkipper skipper = getSkipper();
-        denseValues =
-                skipper != null && skipper.docCount() == leaf.maxDoc() ? DocValues.unwrapSingleton(numbers[0]) : null;
-        if (source.getType().isBinary() && !source.variants.isEmpty()) {
-            terms = source.variants.getFirst().getTermValues(leaf);
-            denseValues = source.variants.getFirst().getDenseOrdinals(leaf);
+        if (!isReadAsStored()) {
+            return;
         }
+        SearchField field = source.variants.getFirst();
+        sparseReader = source.missingValue == null ? field.getSparseReader(leaf) : null;
+        if (source.getType().isBinary()) {
+            terms = field.getTermValues(leaf);
+            denseValues = field.getDenseOrdinals(leaf);
+        } else {
+            DocValuesSkipper skipper = field.getSkipper(leaf);
+            denseValues = skipper != null && skipper.docCount() == leaf.maxDoc()
+                    ? DocValues.unwrapSingleton(numbers[0])
+                    : null;
+        }
+    }
+
+    private boolean isReadAsStored() {
+        return source.variants.size() == 1 && !needsConversion(0);
     }
 
     /** Returns the value ranges of the open segment and of its blocks, if they are known. */
     public @Nullable DocValuesSkipper getSkipper() throws IOException {
-        return numbers.length == 1 && reader != null && !needsConversion(0)
-                ? source.variants.getFirst().getSkipper(reader)
-                : null;
+        return reader != null && isReadAsStored() ? source.variants.getFirst().getSkipper(reader) : null;
     }
 
     /** Returns the open segment's terms in ordinal order with their document frequencies, if the field has terms. */
@@ -99,6 +111,18 @@ public final class Column {
             positions = IDENTITY;
             return batch.count;
         }
+        int capacity = sparseReader == null || batch.hasDuplicates
+                ? -1
+                : sparseReader.locateValues(batch.documents, batch.count);
+        if (sparseReader == null || capacity < 0) {
+            return readEachDocument(batch);
+        }
+        ensureCapacity(capacity);
+        positions = sparsePositions;
+        return sparseReader.readValues(batch.documents, batch.count, values, positions);
+    }
+
+    private int readEachDocument(DocumentBatch batch) throws IOException {
         int valueCount = 0;
         for (int position = 0; position < batch.count; position++) {
             int start = valueCount;
@@ -181,9 +205,8 @@ public final class Column {
                 : terms.lookupOrd(ordinal);
     }
 
-    /** Returns the ordinal of the first term that is not less than {@code term}. */
-    public long findCeilingOrdinal(BytesRef term) throws IOException {
-        long ordinal = terms.lookupTerm(term);
-        return ordinal < 0 ? -ordinal - 1 : ordinal;
+    /** Returns the ordinal of {@code term}, or {@code -insertionPoint - 1}. */
+    public long findOrdinal(BytesRef term) throws IOException {
+        return terms.lookupTerm(term);
     }
 }

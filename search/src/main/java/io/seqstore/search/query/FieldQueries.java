@@ -1,6 +1,5 @@
 package io.seqstore.search.query;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongArrayList;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class FieldQueries {
     /** The transition table that one state becomes, after conversion to UTF-8. */
     private static final long AUTOMATON_STATE_BYTES = 1024;
+
+    /** A range compares many packed values at once, so this many ranges are faster than one hash lookup per document. */
+    private static final int MAX_SEPARATE_VALUE_COUNT = 4;
 
     private FieldQueries() {}
 
@@ -97,7 +100,11 @@ public final class FieldQueries {
         }
         rejectUnindexedMetadata(context, pattern);
         FieldCatalog catalog = context.getView().getCatalog();
-List<Query> queries = Stream.concat(streamFields(context, pattern), streamFields(context, pattern + ".*").filter(field -> !catalog.isMultiField(field.getMapping()) && !Wildcards.matches(pattern, field.getName())))
+        List<Query> queries = Stream.concat(
+                        streamFields(context, pattern),
+                        streamFields(context, pattern + ".*")
+                                .filter(field -> !catalog.isMultiField(field.getMapping())
+                                        && !Wildcards.matches(pattern, field.getName())))
                 .filter(field ->
                         field.getMapping().isSearchable() || field.getName().equals(pattern))
                 .map(SearchField::newExistsQuery)
@@ -106,9 +113,11 @@ List<Query> queries = Stream.concat(streamFields(context, pattern), streamFields
     }
 
     private static Stream<SearchField> streamFields(QueryContext context, String pattern) {
-return context.expandFieldPattern(pattern).stream().flatMap(name -> context.getView().getFieldVariants(name).stream()); }
+        return context.expandFieldPattern(pattern).stream()
+                .flatMap(name -> context.getView().getFieldVariants(name).stream());
+    }
 
-static Query createTermQuery(QueryContext context, String name, JsonNode value) {
+    static Query createTermQuery(QueryContext context, String name, JsonNode value) {
         return isVirtualField(name)
                 ? createTermsQuery(context, name, List.of(value))
                 : createQuery(
@@ -145,7 +154,7 @@ static Query createTermQuery(QueryContext context, String name, JsonNode value) 
             if (field.getKind().isNumeric()) {
                 NumericRange range =
                         NumericRange.resolve(field, RangeBounds.ofValue(value, ZoneOffset.UTC), context.getNowMillis());
-                if (range.lower() == range.upper()) {
+                if (range.lower() == range.upper() && values.size() > MAX_SEPARATE_VALUE_COUNT) {
                     numbers.add(range.lower());
                 } else {
                     queries.add(range.toQuery(context, field));

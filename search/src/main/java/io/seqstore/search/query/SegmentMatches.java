@@ -79,6 +79,18 @@ public final class SegmentMatches {
         }
     }
 
+    /** Returns the matches as a set, which the caller must not modify. */
+    public FixedBitSet toBitSet() throws IOException {
+        if (matchBits == null) {
+            materialize();
+        }
+        if (matchBits == null) {
+            matchBits = new FixedBitSet(maxDocument);
+            matchBits.set(0, count);
+        }
+        return matchBits;
+    }
+
     /** Call before visiting several ranges, each of which would otherwise create a scorer. */
     public void prepareRanges() throws IOException {
         if (context.expandsTerms && matchBits == null) {

@@ -47,19 +47,26 @@ class QueryPhaseTest extends LocalSearchTestBase {
     }
 
     @Test
-void findsTheMembersOfAnObjectWithExists() throws IOException {
-addShard("{'error':'failed'}", "{'error':{'code':1}}", "{'other':1}");
-for (String pattern : List.of("error", "*ror")) {
-assertThat(runSearch("{'query':{'exists':{'field':'" + pattern + "'}}}").getTotalHits()).isEqualTo(2); } }
+    void findsTheMembersOfAnObjectWithExists() throws IOException {
+        addShard("{'error':'failed'}", "{'error':{'code':1}}", "{'other':1}");
+        for (String pattern : List.of("error", "*ror")) {
+            assertThat(runSearch("{'query':{'exists':{'field':'" + pattern + "'}}}")
+                            .getTotalHits())
+                    .isEqualTo(2);
+        }
+    }
 
-@Test
-void replacesAnEmptyNumberWithTheNullValue() throws IOException {
-TestIndex shard = addShard();
-shard.getHistory().addMapping(Mapping.parse("{\"properties\":{\"count\":{\"type\":\"long\",\"null_value\":7}}}"));
-shard.index("a", "{\"count\":\"\"}");
-assertThat(runSearch("{'query':{'term':{'count':7}}}").getTotalHits()).isEqualTo(1); }
+    @Test
+    void replacesAnEmptyNumberWithTheNullValue() throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory()
+                .addMapping(Mapping.parse("{\"properties\":{\"count\":{\"type\":\"long\",\"null_value\":7}}}"));
+        shard.index("a", "{\"count\":\"\"}");
+        assertThat(runSearch("{'query':{'term':{'count':7}}}").getTotalHits()).isEqualTo(1);
+    }
 
-@Test void refusesOnlyAValueThatFitsNoDynamicType() throws IOException {
+    @Test
+    void refusesOnlyAValueThatFitsNoDynamicType() throws IOException {
         addShard("{'value':1}", "{'value':true}");
         addShard("{'value':true}");
         assertThat(runSearch("{'query':{'term':{'value':1}}}").getTotalHits()).isEqualTo(1);

@@ -130,7 +130,7 @@ final class ValueEncoder {
     private boolean encodeNumber(JsonScalar value) {
         if (value.type == ScalarType.STRING && (!coercing || value.length == 0)) {
             // An empty string counts as null.
-return coercing && (nullValue == null || nullValue.length == 0 || encodeNumber(nullValue));
+            return coercing && (nullValue == null || nullValue.length == 0 || encodeNumber(nullValue));
         }
         double number = field.roundValue(Digits.parseDouble(value));
         if (!Double.isFinite(number)) {

@@ -116,13 +116,38 @@ final class ColumnCursor extends NumericDocValues {
         }
     }
 
+    /** Matches a document by any of its values. */
     @Override
     public void rangeIntoBitSet(int fromDoc, int toDoc, long lower, long upper, FixedBitSet matches, int offset)
             throws IOException {
         if (documents == null) {
             values.matchRange(fromDoc, Math.min(toDoc, valueCount), lower, upper, matches, offset);
         } else {
-            super.rangeIntoBitSet(fromDoc, toDoc, lower, upper, matches, offset);
+            int first = documents.findCeilingIndex(fromDoc > document ? end : 0, fromDoc);
+            int limit = documents.findCeilingIndex(first, toDoc);
+            if (first < limit) {
+                FixedBitSet matchingValues = new FixedBitSet(limit - first);
+                values.matchRange(first, limit, lower, upper, matchingValues, first);
+                matchingValues.forEach(
+                        0, limit - first, first, index -> matches.set((int) documents.getValue(index) - offset));
+            }
         }
+    }
+
+    @Override
+    public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) {
+        if (document >= upTo) {
+            return;
+        }
+        if (documents == null) {
+            bitSet.set(document - offset, Math.min(upTo, valueCount) - offset);
+        } else {
+            int limit = documents.findCeilingIndex(start, upTo);
+            for (int index = start; index < limit; index++) {
+                bitSet.set((int) documents.getValue(index) - offset);
+            }
+            end = limit;
+        }
+        advance(upTo);
     }
 }

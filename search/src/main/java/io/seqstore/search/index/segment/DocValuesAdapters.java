@@ -3,12 +3,14 @@ package io.seqstore.search.index.segment;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.TermCursor;
+import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterSortedNumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 
 /** Presents a {@link ColumnCursor} as each of Lucene's doc values classes, which share no public base class. */
 final class DocValuesAdapters {
@@ -23,6 +25,17 @@ final class DocValuesAdapters {
             @Override
             public int docValueCount() {
                 return cursor.getValueCount();
+            }
+
+            @Override
+            public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) {
+                cursor.intoBitSet(upTo, bitSet, offset);
+            }
+
+            @Override
+            public void rangeIntoBitSet(int fromDoc, int toDoc, long lower, long upper, FixedBitSet matches, int offset)
+                    throws IOException {
+                cursor.rangeIntoBitSet(fromDoc, toDoc, lower, upper, matches, offset);
             }
 
             @Override
@@ -85,6 +98,11 @@ final class DocValuesAdapters {
             @Override
             public boolean advanceExact(int target) {
                 return cursor.advanceExact(target);
+            }
+
+            @Override
+            public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) {
+                cursor.intoBitSet(upTo, bitSet, offset);
             }
 
             @Override

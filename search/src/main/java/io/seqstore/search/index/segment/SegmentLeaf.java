@@ -134,6 +134,17 @@ public final class SegmentLeaf extends PlainLeafReader {
         return field != null && field.isDense() ? openField(name, FieldLayout.KEYWORD, ColumnCursor::new) : null;
     }
 
+    /** Returns null if the field is absent or dense. */
+    public @Nullable SparseBatchReader getSparseReader(String name) {
+        FieldEntry field = findField(name);
+        return field == null || field.isDense() ? null : new SparseBatchReader(segment.data, field);
+    }
+
+    /** Returns the ordinal ranges of a keyword field. */
+    public @Nullable DocValuesSkipper getOrdinalSkipper(String name) {
+        return openField(name, FieldLayout.KEYWORD, ColumnSkipper::new);
+    }
+
     @Override
     public @Nullable Terms terms(String name) {
         FieldEntry field = findField(name);

@@ -4,8 +4,12 @@ import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.TermCursor;
+import java.io.IOException;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
+import org.jspecify.annotations.Nullable;
 
 /** The terms of a text or keyword field in one segment. */
 final class SegmentTerms extends Terms {
@@ -20,6 +24,13 @@ final class SegmentTerms extends Terms {
     @Override
     public TermsEnum iterator() {
         return new TermCursor(data, field);
+    }
+
+    @Override
+    public TermsEnum intersect(CompiledAutomaton compiled, @Nullable BytesRef startTerm) throws IOException {
+        return startTerm == null && compiled.runAutomaton != null && !compiled.finite
+                ? new PatternTermsEnum(iterator(), compiled)
+                : super.intersect(compiled, startTerm);
     }
 
     @Override

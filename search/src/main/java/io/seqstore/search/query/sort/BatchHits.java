@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class BatchHits {
     final SortColumn[] columns;
     int documentBase;
-    private final int shardIndex;
+    final int shardIndex;
 
     public BatchHits(HitOrder order, int shardIndex, QueryContext context) {
         this.columns =

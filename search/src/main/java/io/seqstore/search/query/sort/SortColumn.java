@@ -8,7 +8,6 @@ import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Objects;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.BytesRef;
@@ -27,14 +26,12 @@ final class SortColumn {
 
     private final Column column;
 
+    /** False for {@code _score} and {@code _index}, whose ranks do not come from a column. */
+    private final boolean hasStoredValues;
+
     private final @Nullable TypedValue missingValue;
     private long missingRank;
     private boolean hasSegmentValues;
-    private @Nullable TypedValue bottomValue;
-    private long bottomRank;
-
-    /** Whether {@link #bottomRank} belongs to no value of the open segment other than {@link #bottomValue}. */
-    private boolean isBottomRankExact;
 
     SortColumn(SortKey key, QueryContext context) {
         if (context.getView().getCatalog().getMapping().isHiddenByNesting(key.field())) {
@@ -45,6 +42,7 @@ final class SortColumn {
         this.key = key;
         this.type = format.source.getType();
         this.column = new Column(format.source);
+        this.hasStoredValues = !key.isScore() && !key.field().equals("_index");
         this.missingValue = format.parseMissingOption();
         if (type.isBinary() && format.source.isMapped() && !selectsExtreme()) {
             throw StoreException.ofIllegalArgument("sort [mode] of [" + key.mode() + "] requires a numeric field, but ["
@@ -71,7 +69,6 @@ final class SortColumn {
         column.openSegment(segment);
         missingRank = getRank(missingValue, 0);
         hasSegmentValues = column.hasValues();
-        isBottomRankExact = false;
     }
 
     boolean isBinary() {
@@ -87,26 +84,28 @@ final class SortColumn {
         return key.descending() && hasSegmentValues && !type.isBinary();
     }
 
-    /** Sets this key's value in the last hit so far. */
-    void setBottom(@Nullable TypedValue value) throws IOException {
-        if (isBottomRankExact && Objects.equals(value, bottomValue)) {
-            return;
-        }
-        bottomValue = value;
-        bottomRank = getRank(value, Long.MIN_VALUE);
-        isBottomRankExact = value != null
-                && bottomRank != Long.MIN_VALUE
-                && (!type.isBinary()
-                        || (bottomRank < column.getOrdinalCount() - 1
-                                && column.lookUpOrdinal(bottomRank).equals(value.bytes())));
+    boolean isComparableByRank(@Nullable TypedValue value) {
+        return hasStoredValues && (value == null || value.type() == type);
     }
 
-    /** Returns 1 if a document of the last batch follows the bottom value, 0 if it equals it, and -1 if it may precede it. */
-    int compareToBottom(int position) {
-        if (!hasValue[position]) {
-            return bottomValue == null && missingValue == null ? 0 : -1;
+    /** Returns the rank of a value of this column's type. For a term that the open segment lacks, it is {@code -insertionPoint - 1}. */
+    long resolveRank(@Nullable TypedValue value) throws IOException {
+        if (value == null) {
+            return key.isMissingHighest() ? Long.MAX_VALUE : Long.MIN_VALUE;
         }
-        return isBottomRankExact ? Long.compare(ranks[position], bottomRank) * (key.descending() ? -1 : 1) : -1;
+        return type.isBinary() ? column.findOrdinal(value.bytes()) : value.number();
+    }
+
+    /** Compares a document of the last batch with {@code value}, whose {@link #resolveRank rank} is {@code valueRank}. */
+    int compareDocument(int position, @Nullable TypedValue value, long valueRank) {
+        if (!hasValue[position]) {
+            return key.compareValues(missingValue, value);
+        }
+        int comparison = Long.compare(ranks[position], valueRank);
+        if (type.isBinary() && value != null && valueRank < 0) {
+            comparison = ranks[position] < ~valueRank ? -1 : 1;
+        }
+        return key.descending() ? -comparison : comparison;
     }
 
     /** Returns the bounds of the ranks of documents that have a value, if they are known. */
@@ -122,12 +121,13 @@ final class SortColumn {
     /** Returns the rank that {@code value} would have in the open segment, or {@code unknownRank} if its type differs. */
     long getRank(@Nullable TypedValue value, long unknownRank) throws IOException {
         if (value == null) {
-            return key.isMissingHighest() ? Long.MAX_VALUE : Long.MIN_VALUE;
+            return resolveRank(null);
         }
         if (value.type() != type || (missingValue != null && missingValue.type() != type)) {
             return unknownRank;
         }
-        return type.isBinary() ? column.findCeilingOrdinal(value.bytes()) : value.number();
+        long rank = resolveRank(value);
+        return type.isBinary() && rank < 0 ? ~rank : rank;
     }
 
     void readRanks(DocumentBatch batch) throws IOException {
@@ -138,6 +138,10 @@ final class SortColumn {
             return;
         }
         Arrays.fill(ranks, 0, batch.count, missingRank);
+        if (selectsExtreme()) {
+            readExtremes(valueCount);
+            return;
+        }
         int start = 0;
         for (int end = 1; end <= valueCount; end++) {
             int position = column.positions[start];
@@ -149,10 +153,20 @@ final class SortColumn {
         }
     }
 
+    /** A document's values ascend, so the last one that is written is the extreme. */
+    private void readExtremes(int valueCount) {
+        int[] positions = column.positions;
+        long[] values = column.values;
+        boolean selectsMinimum = key.mode().equals("min");
+        for (int step = 0; step < valueCount; step++) {
+            int index = selectsMinimum ? valueCount - 1 - step : step;
+            hasValue[positions[index]] = true;
+            ranks[positions[index]] = values[index];
+        }
+    }
+
     private long selectValue(int start, int end) {
         return switch (key.mode()) {
-            case "min" -> column.values[start];
-            case "max" -> column.values[end - 1];
             case "sum" -> divideSum(start, end, 1);
             case "avg" -> divideSum(start, end, end - start);
             default -> divideSum((start + end - 1) / 2, (start + end) / 2 + 1, 2 - (end - start) % 2);
@@ -176,7 +190,7 @@ final class SortColumn {
             return missingValue;
         }
         // In search_after, the 64-bit extreme cannot be told from an absent value, so the two must tie.
-        if (type == ValueType.LONG && ranks[position] == getRank(null, 0)) {
+        if (type == ValueType.LONG && ranks[position] == resolveRank(null)) {
             return null;
         }
         return type.isBinary()

@@ -20,12 +20,12 @@ public final class TopHits {
     final SortColumn[] columns;
     private final HitOrder order;
     private final int capacity;
-    private final int shardIndex;
+
     private final PriorityQueue<Hit> queue;
     private final SearchTask task;
     private long reservedBytes;
-    private @Nullable Hit after;
-    private @Nullable Hit bottom;
+    private final @Nullable HitBound after;
+    private @Nullable HitBound bottom;
 
     private long minimumRank;
     private long maximumRank;
@@ -46,34 +46,36 @@ public final class TopHits {
         this.columns = batchHits.columns;
         this.order = order;
         this.capacity = capacity;
-        this.shardIndex = shardIndex;
+
         this.queue = new PriorityQueue<>(order.reversed());
         this.task = context.getTask();
-        this.after = after;
-        this.bottom = bottom;
-        if (!searchAfter.isEmpty()) {
-            @Nullable TypedValue[] values = new TypedValue[columns.length];
-            for (int index = 0; index < values.length; index++) {
-                values[index] =
-                        new SortValueFormat(columns[index].key, context).parseSearchAfter(searchAfter.get(index));
-            }
-            this.after = new Hit(Integer.MAX_VALUE, 0, Float.NaN, values);
+        Hit afterHit = searchAfter.isEmpty() ? after : parseSearchAfter(searchAfter, context);
+        this.after = afterHit == null ? null : new HitBound(afterHit, batchHits);
+        this.bottom = bottom == null ? null : new HitBound(bottom, batchHits);
+    }
+
+    private Hit parseSearchAfter(List<JsonNode> searchAfter, QueryContext context) {
+        @Nullable TypedValue[] values = new TypedValue[columns.length];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = new SortValueFormat(columns[index].key, context).parseSearchAfter(searchAfter.get(index));
         }
+        return new Hit(Integer.MAX_VALUE, 0, Float.NaN, values);
     }
 
     void openSegment(LeafReaderContext segment) throws IOException {
         batchHits.openSegment(segment);
-        updateRankRange();
+        limitRanks(after, columns[0].key.descending());
+        limitRanks(bottom, !columns[0].key.descending());
     }
 
-    private void updateRankRange() throws IOException {
-        for (int index = 0; bottom != null && index < columns.length; index++) {
-            columns[index].setBottom(bottom.sortValues()[index]);
+    private void limitRanks(@Nullable HitBound bound, boolean isUpperLimit) throws IOException {
+        long unlimitedRank = isUpperLimit ? Long.MAX_VALUE : Long.MIN_VALUE;
+        long rank = bound == null ? unlimitedRank : columns[0].getRank(bound.hit.sortValues()[0], unlimitedRank);
+        if (isUpperLimit) {
+            maximumRank = rank;
+        } else {
+            minimumRank = rank;
         }
-        Hit lowest = columns[0].key.descending() ? bottom : after;
-        Hit highest = columns[0].key.descending() ? after : bottom;
-        minimumRank = lowest == null ? Long.MIN_VALUE : columns[0].getRank(lowest.sortValues()[0], Long.MIN_VALUE);
-        maximumRank = highest == null ? Long.MAX_VALUE : columns[0].getRank(highest.sortValues()[0], Long.MAX_VALUE);
     }
 
     /** Returns whether a document of the open segment with a first-key rank in the inclusive range can be collected. */
@@ -83,29 +85,11 @@ public final class TopHits {
 
     /** Returns whether a document of the open segment without a first-key value can be collected, from {@code start} on. */
     boolean isMissingValueCompetitive(int start) {
-        boolean losesTie =
-                columns.length == 1 && bottom != null && bottom.sortValues()[0] == null && losesTie(start, bottom);
+        boolean losesTie = columns.length == 1
+                && bottom != null
+                && bottom.hit.sortValues()[0] == null
+                && bottom.compareTiedDocument(start) > 0;
         return !losesTie && isCompetitive(columns[0].getMissingRank(), columns[0].getMissingRank());
-    }
-
-    private boolean losesTie(int document, Hit other) {
-        return shardIndex == other.shardIndex()
-                ? batchHits.documentBase + document > other.document()
-                : shardIndex > other.shardIndex();
-    }
-
-    /** Decides by ranks where it can, because a field with few values has many ties. */
-    private boolean canPrecedeBottom(DocumentBatch batch, int position) {
-        if (bottom == null) {
-            return true;
-        }
-        for (SortColumn column : columns) {
-            int comparison = column.compareToBottom(position);
-            if (comparison != 0) {
-                return comparison < 0;
-            }
-        }
-        return !losesTie(batch.documents[position], bottom);
     }
 
     /** Returns the score that later documents need, if the first key is the descending score, or else 0. */
@@ -113,7 +97,9 @@ public final class TopHits {
         if (bottom == null || !columns[0].key.isScore() || !columns[0].key.descending()) {
             return 0;
         }
-        return columns.length == 1 && bottom.shardIndex() <= shardIndex ? Math.nextUp(bottom.score()) : bottom.score();
+        return columns.length == 1 && bottom.hit.shardIndex() <= batchHits.shardIndex
+                ? Math.nextUp(bottom.hit.score())
+                : bottom.hit.score();
     }
 
     /** @param scores one per document, or null if scores are not computed */
@@ -133,7 +119,8 @@ public final class TopHits {
             batchHits.readRanks(batch, 1);
         }
         for (; position != end; position = findCompetitivePosition(position + step, end, step)) {
-            if (canPrecedeBottom(batch, position)) {
+            if ((bottom == null || bottom.compareDocument(batch, position) <= 0)
+                    && (after == null || after.compareDocument(batch, position) >= 0)) {
                 offerHit(batchHits.createHit(batch, position, scores == null ? Float.NaN : scores[position]));
             }
         }
@@ -150,7 +137,8 @@ public final class TopHits {
     }
 
     private void offerHit(Hit hit) throws IOException {
-        if ((after != null && order.compare(hit, after) <= 0) || (bottom != null && order.compare(hit, bottom) >= 0)) {
+        if ((after != null && order.compare(hit, after.hit) <= 0)
+                || (bottom != null && order.compare(hit, bottom.hit) >= 0)) {
             return;
         }
         queue.add(hit);
@@ -161,8 +149,8 @@ public final class TopHits {
             reservedBytes += 64 * hit.estimateHeapBytes();
         }
         if (queue.size() == capacity) {
-            bottom = queue.element();
-            updateRankRange();
+            bottom = new HitBound(queue.element(), batchHits);
+            limitRanks(bottom, !columns[0].key.descending());
         }
     }
 

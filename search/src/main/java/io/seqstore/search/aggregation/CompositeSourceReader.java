@@ -1,0 +1,144 @@
+package io.seqstore.search.aggregation;
+
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the keys of one source of a composite aggregation. Within a batch, positions must not decrease. */
+final class CompositeSourceReader {
+    private static final long MAX_CACHED_TERM_BYTES = 2 << 20;
+
+    private final CompositeSource source;
+    private final AggregationContext context;
+    private final ValueType type;
+    private final Column column;
+    private final List<@Nullable TypedValue> documentKeys = new ArrayList<>();
+    private int keysPosition;
+
+    /** -1 until the batch is read. */
+    private int valueCount;
+
+    private int nextIndex;
+    private @Nullable TypedValue[] termsByOrdinal = new TypedValue[0];
+    private long termBytes;
+
+    // The column values of the open segment that can still belong to a result.
+    private long minimumValue;
+    private long maximumValue;
+    private boolean isMissingCompetitive;
+
+    CompositeSourceReader(CompositeSource source, ValueSource values, AggregationContext context) {
+        this.source = source;
+        this.context = context;
+        this.type = values.getType();
+        this.column = new Column(values);
+        this.isMissingCompetitive = source.includesMissing();
+    }
+
+    void openSegment(LeafReaderContext segment) throws IOException {
+        column.openSegment(segment);
+        reserveTermBytes((long) Long.BYTES * column.getOrdinalCount() - termBytes);
+        termsByOrdinal = new TypedValue[column.getOrdinalCount()];
+        minimumValue = Long.MIN_VALUE;
+        maximumValue = Long.MAX_VALUE;
+    }
+
+    void startBatch() {
+        valueCount = -1;
+        keysPosition = -1;
+        nextIndex = 0;
+    }
+
+    /** Returns the first position from {@code start} whose document may have a key that is not excluded, or the batch's count. */
+    int findCompetitivePosition(DocumentBatch batch, int start) throws IOException {
+        if (isMissingCompetitive) {
+            return start;
+        }
+        skipToPosition(batch, start);
+        long[] values = column.values;
+        int index = minimumValue <= maximumValue ? nextIndex : valueCount;
+        while (index < valueCount
+                && Long.compareUnsigned(values[index] - minimumValue, maximumValue - minimumValue) > 0) {
+            index++;
+        }
+        nextIndex = index;
+        return index < valueCount ? column.positions[index] : batch.count;
+    }
+
+    /**
+     * Records that no result has {@code key}, a key of the last document, nor any that is further out in the order. Keys never
+     * decrease as column values increase, so this narrows the range of values.
+     *
+     * @param precedesResults whether the key is before the results, and not after them
+     */
+    void excludeKey(@Nullable TypedValue key, boolean precedesResults) {
+        if (key == null) {
+            isMissingCompetitive = false;
+        } else if (documentKeys.size() == 1) {
+            long value = column.values[nextIndex - 1];
+            if (precedesResults != source.descending()) {
+                minimumValue = Math.max(minimumValue, value + 1);
+            } else {
+                maximumValue = Math.min(maximumValue, value - 1);
+            }
+        }
+    }
+
+    /** Returns the distinct keys of a document. The list is valid until another document is read. */
+    List<@Nullable TypedValue> readKeys(DocumentBatch batch, int position) throws IOException {
+        if (position == keysPosition) {
+            return documentKeys;
+        }
+        keysPosition = position;
+        skipToPosition(batch, position);
+        documentKeys.clear();
+        while (nextIndex < valueCount && column.positions[nextIndex] == position) {
+            long value = column.values[nextIndex++];
+            TypedValue key = type.isBinary() ? lookUpTerm((int) value) : source.toKey(type, value);
+            if (documentKeys.isEmpty() || !key.equals(documentKeys.getLast())) {
+                documentKeys.add(key);
+            }
+        }
+        if (documentKeys.isEmpty() && source.includesMissing()) {
+            documentKeys.add(null);
+        }
+        return documentKeys;
+    }
+
+    private void skipToPosition(DocumentBatch batch, int position) throws IOException {
+        if (valueCount < 0) {
+            valueCount = column.readValues(batch);
+        }
+        if (column.isDense()) {
+            nextIndex = position;
+        }
+        while (nextIndex < valueCount && column.positions[nextIndex] < position) {
+            nextIndex++;
+        }
+    }
+
+    private TypedValue lookUpTerm(int ordinal) throws IOException {
+        TypedValue term = termsByOrdinal[ordinal];
+        if (term == null) {
+            term = TypedValue.ofBytes(type, BytesRef.deepCopyOf(column.lookUpOrdinal(ordinal)));
+            if (termBytes < (long) Long.BYTES * termsByOrdinal.length + MAX_CACHED_TERM_BYTES) {
+                reserveTermBytes(80L + term.bytes().length);
+                termsByOrdinal[ordinal] = term;
+            }
+        }
+        return term;
+    }
+
+    private void reserveTermBytes(long byteCount) {
+        context.reserveBytes(byteCount);
+        termBytes += byteCount;
+    }
+}

@@ -34,6 +34,7 @@ final class IncrementFile {
         UUID fileId = UUID.randomUUID();
         Path path = repository.resolveIncrement(fileId);
         long digest = 0;
+        Snapshot.OperationIdentity lastOperation = null;
         try (DiskFile file = DISK.openForWrite(path)) {
             BufferedFileWriter writer = new BufferedFileWriter(file, 0, ByteBuffer.allocate(READ_BYTES));
             writer.writeBytes(FileFormat.SNAPSHOT_INCREMENT.createHeader().toByteArray());
@@ -43,13 +44,17 @@ final class IncrementFile {
                     Batch batch = BatchBuilder.sliceBatch(stored, nextSeqNo, toSeqNo);
                     writer.writeBytes(batch.getBuffer(), batch.getOffset(), batch.getEncodedLength());
                     digest = DataFile.extendDigest(digest, batch.getChecksum());
+                    if (batch.getOperationCount() > 0) {
+                        lastOperation =
+                                Snapshot.OperationIdentity.of(batch.getOperation(batch.getOperationCount() - 1));
+                    }
                 }
                 nextSeqNo = (batches.isEmpty() ? toSeqNo : batches.getLast().getLastSeqNo()) + 1;
             }
             writer.flush();
             file.sync();
             DISK.syncDirectory(requireNonNull(path.getParent()));
-            return new Snapshot.Increment(fileId, fromSeqNo, toSeqNo, writer.getOffset(), digest);
+            return new Snapshot.Increment(fileId, fromSeqNo, toSeqNo, writer.getOffset(), digest, lastOperation);
         }
     }
 

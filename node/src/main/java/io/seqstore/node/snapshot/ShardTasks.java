@@ -13,6 +13,7 @@ import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.History;
+import io.seqstore.storage.StoredOperation;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -124,7 +125,8 @@ final class ShardTasks {
                                     MIN_REPLACED_BYTES,
                                     MAX_SIZE_RATIO
                                             * copy.store().getStatistics().sizeBytes())
-                    && repository.containsFiles(task.shard);
+                    && repository.containsFiles(task.shard)
+                    && isPrefix(task.shard, history);
             Snapshot.Shard base = reusable ? task.shard : Snapshot.Shard.EMPTY;
             List<Snapshot.Increment> increments = new ArrayList<>(base.increments());
             if (checkpoint > base.computeCheckpoint()) {
@@ -136,6 +138,21 @@ final class ShardTasks {
             }
             return new Snapshot.Shard(copy.historyId(), increments);
         }
+    }
+
+    /** Returns whether {@code history}, cut at the checkpoint of {@code shard}, ends with the same operation. */
+    private static boolean isPrefix(Snapshot.Shard shard, History history) {
+        Snapshot.OperationIdentity expected = shard.findLastOperation();
+        long checkpoint = shard.computeCheckpoint();
+        if (expected == null || checkpoint > history.getStableCheckpoint()) {
+            return false;
+        }
+        StoredOperation actual = history.readOperation(expected.seqNo());
+        return actual != null
+                && Snapshot.OperationIdentity.of(actual.operation()).equals(expected)
+                && history.readOverlappingBatches(expected.seqNo() + 1, checkpoint, 1).stream()
+                        .allMatch(batch ->
+                                batch.findCeilingIndex(expected.seqNo() + 1) == batch.findCeilingIndex(checkpoint + 1));
     }
 
     private static WireWriter encodeJson(Object value) {

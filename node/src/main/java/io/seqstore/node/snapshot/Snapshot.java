@@ -1,10 +1,12 @@
 package io.seqstore.node.snapshot;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.batch.Operation;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -57,13 +59,38 @@ public record Snapshot(
             return increments.isEmpty() ? -1 : increments.getLast().toSeqNo;
         }
 
+        @Nullable
+        OperationIdentity findLastOperation() {
+            return increments.reversed().stream()
+                    .map(Increment::lastOperation)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        }
+
         long computeSizeBytes() {
             return increments.stream().mapToLong(Increment::sizeBytes).sum();
         }
     }
 
     /** One immutable file with the operations of an inclusive range. Several snapshots may refer to it. */
-    public record Increment(UUID fileId, long fromSeqNo, long toSeqNo, long sizeBytes, long digest) {}
+    public record Increment(
+            UUID fileId,
+            long fromSeqNo,
+            long toSeqNo,
+            long sizeBytes,
+            long digest,
+            @Nullable OperationIdentity lastOperation) {}
+
+    /** Tells an operation from the one with the same {@code seqNo} in a cluster that was cloned or reverted to an image. */
+    public record OperationIdentity(long seqNo, long requestIdHigh, long requestIdLow) {
+        static OperationIdentity of(Operation operation) {
+            return new OperationIdentity(
+                    operation.seqNo(),
+                    operation.requestId().high(),
+                    operation.requestId().low());
+        }
+    }
 
     public List<Increment> listIncrements() {
         return indices.stream()

@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -191,6 +192,39 @@ class SnapshotIT {
                             .path("new_index")
                             .asText())
                     .isEqualTo("events-000002");
+        }
+    }
+
+    @Test
+    void clusterFromAnOldImageDoesNotExtendTheIncrementsOfTheLostHistory() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            Path nodeDirectory = cluster.getNode("node-1").directory();
+            Path imageDirectory = cluster.getDirectory().resolve("image");
+            writeRandomOperations(client, 200);
+            cluster.stopNodes("node-1");
+            PathUtils.copyDirectory(nodeDirectory, imageDirectory);
+            Map<String, ExpectedDocument> documentsInImage = new HashMap<>(documents);
+            cluster.startAllNodes();
+            writeRandomOperations(client, 200);
+            createSnapshot(client, "lost");
+            cluster.stopNodes("node-1");
+
+            PathUtils.deleteDirectory(nodeDirectory);
+            Files.move(imageDirectory, nodeDirectory);
+            documents.clear();
+            documents.putAll(documentsInImage);
+            cluster.startAllNodes();
+            writeRandomOperations(client, 400);
+            createSnapshot(client, "current");
+            assertThat(createSnapshot(client, "unchanged")
+                            .required("incremental_size_in_bytes")
+                            .asLong())
+                    .isZero();
+            client.delete("/logs").requireSuccess();
+            client.post(REPOSITORY + "/current/_restore" + WAIT).requireSuccess();
+
+            verifyDocuments(client, "logs", documents);
         }
     }
 

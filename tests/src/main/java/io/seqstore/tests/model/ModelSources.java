@@ -86,7 +86,7 @@ final class ModelSources {
         return candidates.get(selectSkewedIndex(candidates.size()));
     }
 
-    private static int selectSkewedIndex(int count) {
+    static int selectSkewedIndex(int count) {
         return (int) (Math.pow(ThreadLocalRandom.current().nextDouble(), 3) * count);
     }
 }

@@ -33,27 +33,45 @@ final class LogClient {
         int size = 1 + ThreadLocalRandom.current().nextInt(options.maxBulkSize);
         boolean clientIds = ThreadLocalRandom.current().nextInt(3) == 0;
         long firstValue = recorder.reserveValues(size);
+        String body = formatBulk(firstValue, size, clientIds, options.paddingBytes);
+        Event.Bulk bulk = sendBulk(client, "", body, firstValue, size);
+        boolean acknowledged = bulk.acknowledgedVersions().size() == size;
+        progress.reportAttempt(
+                clientIds ? "bulk with client ids" : "bulk with generated ids", bulk.call(), acknowledged);
+        if (clientIds && bulk.outcomes().contains(Outcome.UNKNOWN)) {
+            sendBulk(retryClient, "", body, firstValue, size);
+        }
+        return acknowledged;
+    }
+
+    /** The server's {@code timeout} expires at any stage of the write, after which a 429 must still mean no effect. */
+    boolean writeBulkWithShortTimeout(JsonClient client) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        int size = random.nextInt(1, 10);
+        long firstValue = recorder.reserveValues(size);
+        String body = formatBulk(firstValue, size, random.nextBoolean(), 0);
+        String parameters = "?timeout=" + (1 << random.nextInt(11)) + "ms";
+        return sendBulk(client, parameters, body, firstValue, size)
+                        .acknowledgedVersions()
+                        .size()
+                == size;
+    }
+
+    private static String formatBulk(long firstValue, int size, boolean clientIds, int paddingBytes) {
         StringBuilder body = new StringBuilder();
         for (long value = firstValue; value < firstValue + size; value++) {
             body.append(clientIds ? "{\"create\":{\"_id\":\"log-" + value + "\"}}\n" : "{\"index\":{}}\n");
             String source = Documents.formatSource(value, firstValue);
             body.append('{')
-                    .repeat(' ', options.paddingBytes)
+                    .repeat(' ', paddingBytes)
                     .append(source, 1, source.length())
                     .append('\n');
         }
-        Event.Bulk bulk = sendBulk(client, body.toString(), firstValue, size);
-        boolean acknowledged = bulk.acknowledgedVersions().size() == size;
-        progress.reportAttempt(
-                clientIds ? "bulk with client ids" : "bulk with generated ids", bulk.call(), acknowledged);
-        if (clientIds && bulk.outcomes().contains(Outcome.UNKNOWN)) {
-            sendBulk(retryClient, body.toString(), firstValue, size);
-        }
-        return acknowledged;
+        return body.toString();
     }
 
-    private Event.Bulk sendBulk(JsonClient client, String body, long firstValue, int size) {
-        Exchange exchange = recorder.sendRequest(client, "POST", "/" + index + "/_bulk", body);
+    private Event.Bulk sendBulk(JsonClient client, String parameters, String body, long firstValue, int size) {
+        Exchange exchange = recorder.sendRequest(client, "POST", "/" + index + "/_bulk" + parameters, body);
         List<Outcome> outcomes = new ArrayList<>();
         List<Version> versions = new ArrayList<>();
         for (int itemIndex = 0; itemIndex < size; itemIndex++) {

@@ -117,8 +117,17 @@ final class RegisterClient {
 
     boolean readRegister(JsonClient client, boolean preferLocal) {
         String key = selectKey();
-        Exchange exchange = recorder.sendRequest(
-                client, "GET", locations.formatPinnedGetPath(index, key, client, preferLocal), null);
+        return sendGet(client, key, locations.formatPinnedGetPath(index, key, client, preferLocal));
+    }
+
+    /** The server selects the copy, and moves to another if it fails. */
+    boolean readRegisterWithoutPreference(JsonClient client) {
+        String key = selectKey();
+        return sendGet(client, key, "/" + index + "/_doc/" + key);
+    }
+
+    private boolean sendGet(JsonClient client, String key, String path) {
+        Exchange exchange = recorder.sendRequest(client, "GET", path, null);
         Outcome outcome = recorder.classifyResponse(exchange);
         Version result = outcome.isAnswer() ? Documents.parseGetResult(exchange.body()) : null;
         return recordRequest(

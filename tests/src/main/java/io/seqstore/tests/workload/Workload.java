@@ -4,8 +4,11 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Recorder;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.model.CatalogClient;
+import io.seqstore.tests.model.MappingClient;
 import io.seqstore.tests.model.ModelClient;
 import io.seqstore.tests.model.RolloverClient;
+import io.seqstore.tests.model.TombstoneClient;
 import io.seqstore.tests.model.VolumeClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -101,6 +104,20 @@ public final class Workload implements AutoCloseable {
             VolumeClient volume = new VolumeClient(recorder, index);
             startClient(group, 0, client -> volume.writeAndSearch(client, selectReader()));
         }
+        String tombstoneIndex = options.indexPrefix + "-tombstones";
+        createIndex(setupClient, tombstoneIndex, options);
+        TombstoneClient tombstones = new TombstoneClient(recorder, setupClient, tombstoneIndex);
+        startClient(0, 60, client -> tombstones.sendNextRequest(client, selectReader()));
+        String mappingIndex = options.indexPrefix + "-mappings";
+        createIndex(setupClient, mappingIndex, options);
+        MappingClient mappings = new MappingClient(recorder, mappingIndex);
+        startClient(0, 100, _ -> mappings.sendNextRequest(selectReader()));
+        // Outside the pattern PREFIX-*, on which scenarios request compactions.
+        CatalogClient catalog = new CatalogClient(recorder, options.indexPrefix + "_catalog");
+        startClient(0, 60, _ -> catalog.sendNextRequest(selectReader()));
+        for (int group = 0; group < options.clientGroupCount; group++) {
+            startClient(group, 100, logs::writeBulkWithShortTimeout);
+        }
         for (RolloverClient.Target target : RolloverClient.Target.values()) {
             RolloverClient rollover = new RolloverClient(recorder, options.indexPrefix, target);
             rollover.createTarget(setupClient, options.replicaCount);
@@ -133,6 +150,7 @@ public final class Workload implements AutoCloseable {
                                 : registers.readRegister(client, preferLocal));
             }
             startClient(group, 200, client -> searches.searchIndex(client, logs.getLatestValue()));
+            startClient(group, 50, registers::readRegisterWithoutPreference);
             startClient(group, 200, searches::readFeed);
             startClient(group, 1_000, client -> {
                 locations.pollCluster(client);

@@ -45,7 +45,8 @@ public final class WorkloadOptions {
 
     @Option(
             names = "--model-clients",
-            description = "Clients that predict every response on PREFIX-model. Any also adds two rollover clients.")
+            description = "Clients that predict every response on PREFIX-model. Any also adds clients for "
+                    + "rollover, tombstones, mappings, aliases and short timeouts.")
     public int modelClientCount;
 
     @Option(names = "--model-groups", description = "Groups of up to 150 documents per model client.")

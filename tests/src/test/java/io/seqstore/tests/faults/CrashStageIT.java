@@ -17,26 +17,26 @@ import org.junit.jupiter.api.Test;
 
 /** A power loss at each stage of the multi-step procedures. A stage that is never reached fails the test. */
 class CrashStageIT {
-    private static final List<String> PROMOTION_STAGES = List.of(
+    static final List<String> PROMOTION_STAGES = List.of(
             "promotion.started",
             "promotion.term_persisted",
             "reconciliation.term_persisted",
             "reconciliation.report_received",
             "reconciliation.finished",
             "promotion.reconciled");
-    private static final List<String> CATCH_UP_STAGES = List.of(
+    static final List<String> CATCH_UP_STAGES = List.of(
             "reconciliation.rolled_back",
             "catch_up.range_read",
             "catch_up.joined_live_stream",
             "catch_up.admission_started",
             "catch_up.admission_requested");
-    private static final List<String> FILE_COPY_STAGES = List.of(
+    static final List<String> FILE_COPY_STAGES = List.of(
             "file_copy.snapshot_opened",
             "file_copy.chunk_written",
             "file_copy.before_manifest",
             "file_copy.after_manifest",
             "file_copy.installed");
-    private static final List<String> STORAGE_STAGES = List.of(
+    static final List<String> STORAGE_STAGES = List.of(
             "flush.segment_synced",
             "flush.before_manifest",
             "flush.after_manifest",

@@ -8,16 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that return with an empty disk or with an old image of their disk. */
 class DiskReplacementIT {
-    /** Longer than the interval at which the controller persists each node's durable log position. */
-    private static final long POSITION_REPORT_WAIT_MILLIS = 3_000;
-
     private static final long CONTROLLER_REJOIN_TIMEOUT_MILLIS = 5_000;
 
     @ParameterizedTest
@@ -63,11 +59,11 @@ class DiskReplacementIT {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 String restoredNode = scenario.findPrimaryNode();
                 String erasedNode = scenario.getDataNodesExcept(restoredNode)[0];
-                Path image = takeImage(scenario, restoredNode);
-                scenario.runWorkload(POSITION_REPORT_WAIT_MILLIS);
+                Path image = scenario.takeImage(restoredNode);
+                scenario.runWorkload(FaultScenario.POSITION_REPORT_WAIT_MILLIS);
                 scenario.cluster.waitForGreen();
                 cutPowerOfAllDataNodes(scenario);
-                restoreImage(scenario, restoredNode, image);
+                scenario.restoreImage(restoredNode, image);
                 scenario.eraseDisk(erasedNode);
 
                 scenario.cluster.startNodes(restoredNode, erasedNode);
@@ -84,11 +80,11 @@ class DiskReplacementIT {
         try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 scenario.stopNode("node-3");
-                Path image = copyDataDirectory(scenario.cluster.getNode("node-3"));
+                Path image = scenario.copyDataDirectory("node-3");
                 scenario.recoverCluster();
                 scenario.waitForWrites();
                 cutPowerOfAllDataNodes(scenario);
-                restoreImage(scenario, "node-3", image);
+                scenario.restoreImage("node-3", image);
 
                 scenario.cluster.startNodes("node-3");
                 scenario.assertWritesRefused(FaultScenario.PROMOTION_WAIT_MILLIS);
@@ -105,7 +101,7 @@ class DiskReplacementIT {
         try (FaultScenario scenario = FaultScenario.start()) {
             for (boolean oldImage : selectVariants(List.of(true, false))) {
                 Path image = oldImage
-                        ? takeImage(scenario, "node-1")
+                        ? scenario.takeImage("node-1")
                         : Files.createTempDirectory(scenario.cluster.getDirectory(), "empty");
                 scenario.recoverCluster();
                 scenario.killNodes("node-2");
@@ -113,7 +109,7 @@ class DiskReplacementIT {
                 scenario.runWorkload(1_000);
                 scenario.isolateNode("node-3");
                 scenario.killNodes("node-1");
-                restoreImage(scenario, "node-1", image);
+                scenario.restoreImage("node-1", image);
 
                 scenario.cluster.startNodes("node-1", "node-2");
                 scenario.assertWritesRefused(CONTROLLER_REJOIN_TIMEOUT_MILLIS + FaultScenario.PROMOTION_WAIT_MILLIS);
@@ -130,25 +126,5 @@ class DiskReplacementIT {
         }
         scenario.cutPower(scenario.getDataNodesExcept());
         scenario.healNetwork();
-    }
-
-    private static Path takeImage(FaultScenario scenario, String name) throws Exception {
-        scenario.pauseNode(name);
-        scenario.runWorkload(100);
-        Path image = copyDataDirectory(scenario.cluster.getNode(name));
-        scenario.resumeNode(name);
-        return image;
-    }
-
-    private static Path copyDataDirectory(LocalNode node) throws IOException {
-        Path image = node.directory().resolve("image");
-        FileUtils.copyDirectory(node.getDataDirectory().toFile(), image.toFile());
-        return image;
-    }
-
-    private static void restoreImage(FaultScenario scenario, String name, Path image) throws IOException {
-        scenario.eraseDisk(name);
-        scenario.logStep("restore the old image of " + name);
-        Files.move(image, scenario.cluster.getNode(name).getDataDirectory());
     }
 }

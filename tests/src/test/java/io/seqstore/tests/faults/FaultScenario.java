@@ -38,6 +38,7 @@ import org.apache.commons.io.FileUtils;
 final class FaultScenario implements AutoCloseable {
     static final String LOGS = "check-logs";
     static final String REGISTERS = "check-registers";
+    static final String MODEL = "check-model";
 
     /** {@code -Dfaults.rounds=N} runs every variant of each test's fault N times. */
     static final int ROUND_COUNT = Integer.getInteger("faults.rounds", 1);
@@ -46,6 +47,9 @@ final class FaultScenario implements AutoCloseable {
 
     /** Longer than the controller waits for absent in-sync copies before it promotes a restarted one. */
     static final long PROMOTION_WAIT_MILLIS = 8_000;
+
+    /** Longer than the interval at which the controller persists each node's durable log position. */
+    static final long POSITION_REPORT_WAIT_MILLIS = 3_000;
 
     /** Far above the expected failover time, so that only a stall fails on a busy machine. */
     private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(60);
@@ -256,6 +260,45 @@ final class FaultScenario implements AutoCloseable {
         }
     }
 
+    /** A power loss that also empties {@code path.runtime}. The nodes stay stopped. */
+    void rebootHosts(String... names) throws IOException {
+        cutPower(names);
+        logStep("empty path.runtime of " + List.of(names));
+        for (String name : names) {
+            FileUtils.deleteDirectory(
+                    cluster.getNode(name).directory().resolve("runtime").toFile());
+        }
+    }
+
+    /** Copies the data directory of a running node. */
+    Path takeImage(String name) throws Exception {
+        pauseNode(name);
+        runWorkload(100);
+        Path image = copyDataDirectory(name);
+        resumeNode(name);
+        return image;
+    }
+
+    Path copyDataDirectory(String name) throws IOException {
+        LocalNode node = cluster.getNode(name);
+        Path image = node.directory().resolve("image");
+        FileUtils.copyDirectory(node.getDataDirectory().toFile(), image.toFile());
+        return image;
+    }
+
+    void restoreImage(String name, Path image) throws IOException {
+        eraseDisk(name);
+        logStep("restore the old image of " + name);
+        Files.move(image, cluster.getNode(name).getDataDirectory());
+    }
+
+    void waitUntilListeningOrExited(String name) {
+        waitUntil(
+                name + " listens or exits",
+                () -> !cluster.isRunning(name)
+                        || cluster.getClient(name).get("/_health/live").isSuccessful());
+    }
+
     void waitForExit(String name) throws IOException {
         waitUntil(name + " exits", () -> !cluster.isRunning(name));
         logStep(name + " exited");
@@ -301,6 +344,11 @@ final class FaultScenario implements AutoCloseable {
                         .map(LocalNode::name)
                         .filter(peer -> !peer.equals(name))
                         .toArray(String[]::new));
+    }
+
+    void resetConnections(String name) throws IOException {
+        logStep("reset the connections of " + name);
+        network.resetConnections(name);
     }
 
     void healNetwork() throws IOException {

@@ -1,5 +1,6 @@
 package io.seqstore.tests.faults;
 
+import static io.seqstore.tests.faults.FaultScenario.MODEL;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
  * interrupt relocations and the rebuilding of copies. Nodes have the smallest supported heap.
  */
 class ModelFaultIT {
-    private static final String MODEL = "check-model";
     private static final int DISRUPTION_COUNT = 6;
 
     private final Random random = new Random(FaultScenario.SEED);
@@ -59,6 +59,11 @@ class ModelFaultIT {
                     "deletes by query",
                     "field lists",
                     "restores",
+                    "external versions",
+                    "mapping updates",
+                    "alias reads",
+                    "pattern searches",
+                    "deleted indices",
                     "rollover searches");
             assertThat(scenario.checkPromisesAllowingFileCopy())
                     .containsKeys("model final states", "model final copies");

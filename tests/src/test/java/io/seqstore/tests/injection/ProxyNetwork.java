@@ -30,6 +30,7 @@ public final class ProxyNetwork implements Closeable {
 
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Map<Direction, Long> delayMillisByDirection = new ConcurrentHashMap<>();
+    private final Map<Socket, Direction> directionsBySocket = new ConcurrentHashMap<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -66,6 +67,16 @@ public final class ProxyNetwork implements Closeable {
         blockedDirections.clear();
     }
 
+    /** Closes both ends of each connection of the node, and discards the bytes that a blocked direction holds. */
+    public void resetConnections(String name) throws IOException {
+        for (Map.Entry<Socket, Direction> entry : directionsBySocket.entrySet()) {
+            if (entry.getValue().source.equals(name)
+                    || entry.getValue().destination.equals(name)) {
+                entry.getKey().close();
+            }
+        }
+    }
+
     private void startListener(Direction direction, String address, int port) throws IOException {
         ServerSocket listener = new ServerSocket(port, 128, InetAddress.getByName(address));
         listeners.add(listener);
@@ -87,10 +98,13 @@ public final class ProxyNetwork implements Closeable {
             waitUntilUnblocked(direction);
             waitUntilUnblocked(reverse);
             upstream.connect(new InetSocketAddress(LocalNode.HOST, port));
+            directionsBySocket.putAll(Map.of(accepted, direction, upstream, reverse));
             threads.submit(() -> forwardBytes(reverse, upstream, accepted));
             forwardBytes(direction, accepted, upstream);
             waitUntilUnblocked(reverse);
             return null;
+        } finally {
+            directionsBySocket.keySet().removeIf(Socket::isClosed);
         }
     }
 

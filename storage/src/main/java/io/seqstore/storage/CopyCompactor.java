@@ -23,7 +23,7 @@ final class CopyCompactor {
     private final CopyDirectory directory;
     private final StorageContext context;
     private final CopyGuard guard;
-    private final CopyLog log;
+    private final LoggedState log;
     private final StableHistory history;
     private final CopyWriter writer;
 
@@ -46,7 +46,7 @@ final class CopyCompactor {
             CopyDirectory directory,
             StorageContext context,
             CopyGuard guard,
-            CopyLog log,
+            LoggedState log,
             StableHistory history,
             CopyWriter writer) {
         this.directory = directory;

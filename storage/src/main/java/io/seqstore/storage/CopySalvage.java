@@ -81,7 +81,7 @@ public final class CopySalvage {
             @Override
             public void onRecord(WalRecord record, long endPosition) {
                 if (endPosition > flushedPosition && record.shardId().equals(shardId)) {
-                    CopyLog.replayOperations(record, unflushedBatches);
+                    LoggedState.replayOperations(record, unflushedBatches);
                 }
             }
 

@@ -19,7 +19,7 @@ final class CopyWriter implements Closeable {
     private final CopyDirectory directory;
     private final StorageContext context;
     private final CopyGuard guard;
-    private final CopyLog log;
+    private final LoggedState log;
     private final StableHistory history;
     private SegmentAppender appender;
     private Manifest manifest;
@@ -28,7 +28,7 @@ final class CopyWriter implements Closeable {
             CopyDirectory directory,
             StorageContext context,
             CopyGuard guard,
-            CopyLog log,
+            LoggedState log,
             StableHistory history,
             Manifest manifest) {
         this.directory = directory;
@@ -48,7 +48,7 @@ final class CopyWriter implements Closeable {
     /** Commits everything appended so far, after which the copy needs no earlier log record. Returns the manifest without its tail. */
     synchronized Manifest flush() {
         guard.runMutation(() -> {
-            if (log.getPinnedPosition() != CopyLog.NO_POSITION
+            if (log.getPinnedPosition() != LoggedState.NO_POSITION
                     || !log.getState().equals(manifest.state())
                     || !history.getFiles().equals(manifest.files())) {
                 commitManifest(appender::sync);
@@ -108,7 +108,7 @@ final class CopyWriter implements Closeable {
     }
 
     private void commitManifest(CopyGuard.IoAction segmentSync) throws IOException {
-        CopyLog.FlushPoint point = log.beginFlush();
+        LoggedState.FlushPoint point = log.beginFlush();
         writeBatchesThrough(point.state().globalCheckpoint());
         segmentSync.run();
         publishSegments(0);

@@ -14,7 +14,7 @@ final class FlushScheduler {
 
     private static final class Activity {
         long checkpoint = -1;
-        long pinnedPosition = CopyLog.NO_POSITION;
+        long pinnedPosition = LoggedState.NO_POSITION;
         long idleDeadlineMillis = Long.MAX_VALUE;
     }
 
@@ -29,7 +29,7 @@ final class FlushScheduler {
     @Nullable
     Runnable selectFlush(List<StoredCopy> copies, long nowMillis) {
         if (copies.isEmpty()) {
-            context.oldestUnflushedPosition = CopyLog.NO_POSITION;
+            context.oldestUnflushedPosition = LoggedState.NO_POSITION;
             return null;
         }
         StoredCopy oldest = Collections.min(copies, Comparator.comparingLong(copy -> copy.log.getPinnedPosition()));
@@ -60,7 +60,7 @@ final class FlushScheduler {
         long checkpoint = copy.log.getGlobalCheckpoint();
         long pinnedPosition = copy.log.getPinnedPosition();
         if (checkpoint != activity.checkpoint
-                || (pinnedPosition != activity.pinnedPosition && pinnedPosition != CopyLog.NO_POSITION)) {
+                || (pinnedPosition != activity.pinnedPosition && pinnedPosition != LoggedState.NO_POSITION)) {
             activity.checkpoint = checkpoint;
             activity.pinnedPosition = pinnedPosition;
             activity.idleDeadlineMillis = nowMillis + IDLE_MILLIS;

@@ -16,11 +16,11 @@ final class HistoryReader implements History {
     private static final byte[] NO_SOURCE = new byte[0];
 
     private final CopyGuard guard;
-    private final CopyLog log;
+    private final LoggedState log;
     private final StableHistory history;
     private final CopyCompactor compactor;
 
-    HistoryReader(CopyGuard guard, CopyLog log, StableHistory history, CopyCompactor compactor) {
+    HistoryReader(CopyGuard guard, LoggedState log, StableHistory history, CopyCompactor compactor) {
         this.guard = guard;
         this.log = log;
         this.history = history;

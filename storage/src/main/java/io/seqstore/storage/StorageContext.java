@@ -28,7 +28,7 @@ final class StorageContext {
     volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
 
     /** The position of the oldest unflushed record of any usable copy, as of the last flush check. */
-    volatile long oldestUnflushedPosition = CopyLog.NO_POSITION;
+    volatile long oldestUnflushedPosition = LoggedState.NO_POSITION;
 
     /** Set at shutdown, to cancel merges and compactions. */
     volatile boolean stopping;

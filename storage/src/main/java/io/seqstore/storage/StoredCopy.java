@@ -32,7 +32,7 @@ public final class StoredCopy implements CopyStore {
     private final OperationCache operationCache;
     final CopyGuard guard;
     final StableHistory stableHistory;
-    final CopyLog log;
+    final LoggedState log;
     final CopyWriter writer;
     final CopyCompactor compactor;
 
@@ -44,7 +44,7 @@ public final class StoredCopy implements CopyStore {
         operationCache = context.operationCache;
         guard = new CopyGuard(shardId, directory, context);
         stableHistory = new StableHistory(manifest.files(), manifest.liveDocumentCount(), context.heapBytes);
-        log = new CopyLog(shardId, context.wal, stableHistory, manifest);
+        log = new LoggedState(shardId, context.wal, stableHistory, manifest);
         writer = new CopyWriter(directory, context, guard, log, stableHistory, manifest);
         compactor = new CopyCompactor(directory, context, guard, log, stableHistory, writer);
         historyReader = new HistoryReader(guard, log, stableHistory, compactor);
@@ -59,13 +59,13 @@ public final class StoredCopy implements CopyStore {
         return directory.path();
     }
 
-    public CopyStatistics getStatistics() {
+    public HistoryStatistics getStatistics() {
         FileSet files = stableHistory.getFiles();
         long sizeBytes = stableHistory.getSizeBytes();
         long liveCount = stableHistory.getLiveDocumentCount();
         long obsoleteCount = stableHistory.getObsoleteOperationCount();
         long retainedBytes = (long) ((double) sizeBytes * obsoleteCount / Math.max(1, liveCount + obsoleteCount));
-        return new CopyStatistics(
+        return new HistoryStatistics(
                 sizeBytes,
                 retainedBytes,
                 liveCount,

@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotIT {
     private static final String REPOSITORY = "/_snapshot/backups";
@@ -225,6 +227,23 @@ class SnapshotIT {
             client.post(REPOSITORY + "/current/_restore" + WAIT).requireSuccess();
 
             verifyDocuments(client, "logs", documents);
+        }
+    }
+
+    /** Each fixture has two increments: documents 1 to 3, then an overwrite of 1 and a delete of 2. */
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0")
+    void restoresTheRepositoryOfARelease(String release) throws Exception {
+        PathUtils.copyDirectory(
+                Path.of("src/test/resources/snapshot-fixtures", release), sharedDirectory.resolve("cluster"));
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            client.post(REPOSITORY + "/second/_restore" + WAIT).requireSuccess();
+
+            documents.put("1", new ExpectedDocument(2, 10));
+            documents.put("2", null);
+            documents.put("3", new ExpectedDocument(1, 3));
+            verifyDocuments(client, "current", documents);
         }
     }
 

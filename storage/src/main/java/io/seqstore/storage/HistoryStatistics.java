@@ -5,7 +5,7 @@ package io.seqstore.storage;
  *
  * @param retainedHistoryBytes the share of {@code sizeBytes} that superseded versions and tombstones take, estimated from their count
  */
-public record CopyStatistics(
+public record HistoryStatistics(
         long sizeBytes,
         long retainedHistoryBytes,
         long liveDocumentCount,

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A copy's scalar state and its tail above the global checkpoint, with the log records that change them. The monitor
  * makes each change atomic with its record, so that {@link #beginFlush} sees the state at an exact log position.
  */
-final class CopyLog {
+final class LoggedState {
     static final long NO_POSITION = Long.MAX_VALUE;
 
     private static final int BATCH_RECORD = 1;
@@ -56,7 +56,7 @@ final class CopyLog {
     /** As {@link #pinnedPosition}, for the manifest that is being written. */
     private long nextPinnedPosition = NO_POSITION;
 
-    CopyLog(ShardId shardId, WriteAheadLog wal, StableHistory history, Manifest manifest) {
+    LoggedState(ShardId shardId, WriteAheadLog wal, StableHistory history, Manifest manifest) {
         this.shardId = shardId;
         this.wal = wal;
         this.history = history;

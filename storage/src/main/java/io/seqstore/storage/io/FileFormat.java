@@ -62,7 +62,7 @@ public enum FileFormat {
 
     /**
      * Returns the verified body of a file from {@link #writeFile}. An intact file of another version causes an
-     * {@code IOException}, not a {@code CorruptDataException}, so that a downgrade never discards data.
+     * {@link UnsupportedFormatException}, not a {@code CorruptDataException}, so that a downgrade never discards data.
      */
     public WireReader readFile(Disk disk, Path path) throws IOException {
         try (DiskFile file = disk.openForRead(path)) {
@@ -78,7 +78,8 @@ public enum FileFormat {
         Checksums.verifyCrc32c(bytes, 0, length, LittleEndian.getInt(bytes, length), path.toString());
         int actualVersion = LittleEndian.getInt(bytes, 4);
         if (actualVersion != version) {
-            throw new IOException(path + " has formatVersion=" + actualVersion + ", this release reads " + version);
+            throw new UnsupportedFormatException(
+                    path + " has formatVersion=" + actualVersion + ", this release reads " + version);
         }
         verifyHeader(bytes, path);
         return new WireReader(bytes, HEADER_BYTES, length - HEADER_BYTES);

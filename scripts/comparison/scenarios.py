@@ -125,14 +125,40 @@ def measure_slow_disk(victim_is_leader: bool, run: Run) -> Report:
     }
 
 
+def find_slowest_bulks(request_log: Path, events: dict[str, float]) -> Report:
+    """A p99 of a few dozen bulks is their maximum, so the reference is the median maximum of equally long steady intervals."""
+    bulks = [
+        (int(row["epoch_millis"]) / 1000, int(row["latency_micros"]) / 1000)
+        for row in csv.DictReader(request_log.read_text().splitlines())
+    ]
+
+    def find_maximum(start_time: float, seconds: float) -> float:
+        return max((millis for end_time, millis in bulks if 0 <= end_time - start_time < seconds), default=0)
+
+    steady_seconds = events["kill"] - bulks[0][0]
+    catch_up_seconds = events["in_sync"] + 1 - events["join"]
+    interval_seconds = min(steady_seconds, catch_up_seconds)
+    return {
+        "steady_max_ms": statistics.median_low(
+            find_maximum(bulks[0][0] + index * interval_seconds, interval_seconds)
+            for index in range(int(steady_seconds / interval_seconds))
+        ),
+        "catch_up_max_ms": find_maximum(events["join"], catch_up_seconds),
+        "backlog_indexing_max_ms": find_maximum(events["in_sync"], events["search_ready"] + 1 - events["in_sync"]),
+    }
+
+
 def measure_catch_up(run: Run) -> Report:
     """Kill a node until it has missed MISSED_OPERATION_COUNT operations, and restart it while ingest continues."""
     cluster = run.cluster
     leader = cluster.find_leader()
     victim = (leader + 1) % 3
     duration_seconds = 10 + MISSED_OPERATION_COUNT // NODE_DOCUMENTS_PER_SECOND + 2 * run.duration_seconds
+    request_log = run.timeline_file.with_suffix(".requests.csv")
     bench = run.start_recorded_bench(
-        f"--rate={NODE_DOCUMENTS_PER_SECOND} --shards=45 --duration={duration_seconds}", victim, 10
+        f"--rate={NODE_DOCUMENTS_PER_SECOND} --shards=45 --duration={duration_seconds} --request-log={request_log}",
+        victim,
+        10,
     )
     kill_time, kill_row = time.time(), len(run.read_timeline())
     cluster.processes[victim].kill()
@@ -159,6 +185,14 @@ def measure_catch_up(run: Run) -> Report:
 
     report = wait_for_report(bench)
     report.pop("cpu_micros_per_document", None)
+    events = {
+        "kill": kill_time,
+        "launch": launch_time,
+        "join": join_time,
+        "in_sync": green_time,
+        "search_ready": search_time,
+    }
+    report |= find_slowest_bulks(request_log, events)
     return report | {
         "join_to_in_sync_seconds": round(green_time - join_time, 2),
         "join_to_search_ready_seconds": round(search_time - join_time, 2),
@@ -166,7 +200,8 @@ def measure_catch_up(run: Run) -> Report:
         "file_bytes": sum(int(row["bytes_recovered"]) for row in recoveries),
         "steady_p99_ms": round(statistics.mean(run.get_p99_values(0, kill_time)), 2),
         "catch_up_p99_ms": round(statistics.mean(run.get_p99_values(join_time, green_time + 1)), 2),
-        "events": {"kill": kill_time, "launch": launch_time, "join": join_time, "in_sync": green_time},
+        "backlog_indexing_p99_ms": round(statistics.mean(run.get_p99_values(green_time, search_time + 1)), 2),
+        "events": events,
     }
 
 
@@ -291,7 +326,17 @@ SCENARIOS: dict[str, Scenario] = {
     "slow-disk-leader": Scenario(partial(measure_slow_disk, True), (*STALL_METRICS, "seconds_above_250_ms")),
     "catch-up": Scenario(
         measure_catch_up,
-        ("join_to_in_sync_seconds", "join_to_search_ready_seconds", "file_bytes", "steady_p99_ms", "catch_up_p99_ms"),
+        (
+            "join_to_in_sync_seconds",
+            "join_to_search_ready_seconds",
+            "file_bytes",
+            "steady_p99_ms",
+            "catch_up_p99_ms",
+            "backlog_indexing_p99_ms",
+            "steady_max_ms",
+            "catch_up_max_ms",
+            "backlog_indexing_max_ms",
+        ),
     ),
     "soak": Scenario(
         measure_soak,

@@ -149,6 +149,8 @@ public final class ShardHost {
             nextSweepMillis = context.getNowMillis() + IDLE_SWEEP_MILLIS;
             shards.values().forEach(this::scheduleFlush);
             updateCatchUpWeight();
+        } else if (context.getReplayTracker().isAnyReplayActive(context.getNowMillis())) {
+            updateCatchUpWeight();
         }
     }
 

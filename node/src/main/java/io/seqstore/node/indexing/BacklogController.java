@@ -6,7 +6,7 @@ package io.seqstore.node.indexing;
  * Updated by one thread, once per tick.
  */
 final class BacklogController {
-    /** A brief overestimate, such as the void range of a promotion, then does not delay writes. */
+    /** A brief overestimate then does not delay writes. */
     private static final double MAX_INCREASE = 0.2;
 
     private static final double TARGET_RATIO = 0.28;

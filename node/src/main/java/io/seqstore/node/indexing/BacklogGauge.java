@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.replication.port.ReplicationLimits;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,6 +19,7 @@ final class BacklogGauge {
     private double operationCount = 1;
 
     private long exemptOperationCount;
+    private long lastStableSeqNo = -1;
     private long lastSearchNanos = System.nanoTime() - SEARCH_IDLE_NANOS;
 
     synchronized void recordTask(long taskOperationCount, long taskNanos) {
@@ -26,6 +28,13 @@ final class BacklogGauge {
             elapsedNanos = elapsedNanos * DECAY_FACTOR + (double) taskNanos;
             operationCount = operationCount * DECAY_FACTOR + (double) taskOperationCount;
         }
+    }
+
+    /** Only the void range of a promotion advances the checkpoint by a whole window at once, and it needs no indexing. */
+    synchronized void recordCheckpoint(long stableSeqNo) {
+        exemptOperationCount +=
+                stableSeqNo - lastStableSeqNo >= ReplicationLimits.WINDOW ? ReplicationLimits.WINDOW : 0;
+        lastStableSeqNo = stableSeqNo;
     }
 
     synchronized void recordSearch() {

@@ -125,7 +125,7 @@ final class CopyIndexer implements DerivedData {
     synchronized double handleTick() {
         long stableSeqNo = history.getStableCheckpoint();
         sharing.updateRole(stableSeqNo);
-        scheduleWork();
+        scheduleWork(stableSeqNo);
         OpenIndex current = lifecycle.findOpenIndex();
         if (current == null) {
             return 0;
@@ -161,10 +161,14 @@ final class CopyIndexer implements DerivedData {
 
     /** Submits the tasks that are due. */
     synchronized void scheduleWork() {
+        scheduleWork(history.getStableCheckpoint());
+    }
+
+    private void scheduleWork(long stableSeqNo) {
+        gauge.recordCheckpoint(stableSeqNo);
         if (!lifecycle.acceptsTasks()) {
             return;
         }
-        long stableSeqNo = history.getStableCheckpoint();
         OpenIndex current = lifecycle.findOpenIndex();
         if (current != null) {
             scheduleTasks(current, stableSeqNo);
@@ -274,7 +278,10 @@ final class CopyIndexer implements DerivedData {
             submitIndexing(current, pool.getTransferExecutor(), () -> importRange(index, offer));
         } else if (index.getCorruption() != null
                 || (backlog >= 0 && !offerExpected && viewWaiters.hasWaiterUpTo(stableSeqNo))) {
-            submitBacklog(current, Priority.REFRESH, limitSeqNo);
+            submitBacklog(
+                    current,
+                    sharing.isRecovering(indexedSeqNo) ? Priority.REQUESTED_RECOVERY : Priority.REFRESH,
+                    limitSeqNo);
         } else if (backlog > 0 && (gapBeforeOffer || flushing || (due && !sharing.isWaitingForRange(indexedSeqNo)))) {
             submitBacklog(
                     current,
@@ -334,7 +341,9 @@ final class CopyIndexer implements DerivedData {
         sharing.updateRole(history.getStableCheckpoint());
         List<RemoteBuilder> remotes = sharing.getRemoteBuilders(current);
         // A primary also replicates and merges, so it leaves most of the building to idle replicas.
-        int threadCount = priority == Priority.RECOVERY || !remotes.isEmpty() ? 1 : 1 + pool.getIdleThreadCount();
+        int threadCount = priority == Priority.RECOVERY || priority == Priority.REQUESTED_RECOVERY || !remotes.isEmpty()
+                ? 1
+                : 1 + pool.getIdleThreadCount();
         double maxBatchCount = MAX_BATCHES_PER_TASK + threadCount + remotes.size() - 1;
         long maxSeqNo = index.getIndexedSeqNo() + (long) (maxBatchCount * index.getBatchOperationCount());
         long toSeqNo = Math.min(history.getStableCheckpoint(), Math.min(limitSeqNo, maxSeqNo));

@@ -96,8 +96,11 @@ final class CopySharing {
         merges.removeOffers(obsolete);
     }
 
-    /** Returns the end of this copy's own backlog: later operations await the primary's offer, or the end of catch-up. */
+    /** Returns the end of this copy's own backlog: later operations await the primary's offer, or the end of recovery. */
     synchronized long getLastRequiredSeqNo(long indexedSeqNo, long stableSeqNo) {
+        if (isRecovering(indexedSeqNo)) {
+            return indexedSeqNo;
+        }
         return inSync && !isWaitingForRange(indexedSeqNo)
                 ? stableSeqNo
                 : ranges.streamDescriptions()

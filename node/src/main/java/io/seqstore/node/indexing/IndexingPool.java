@@ -25,7 +25,9 @@ final class IndexingPool implements AutoCloseable {
         /** Long tasks, which may occupy half of the threads, so that refreshes do not wait for them. */
         MERGE,
         /** The backlog of a returning copy. It may occupy half of the threads, which leaves cores for live writes. */
-        RECOVERY
+        RECOVERY,
+        /** As {@link #RECOVERY}, but a caller waits for the task, so it is not paused during a catch-up. */
+        REQUESTED_RECOVERY
     }
 
     private record Task(long deadlineNanos, Runnable action) implements Runnable {
@@ -72,6 +74,7 @@ final class IndexingPool implements AutoCloseable {
             case BACKGROUND -> backgroundExecutor;
             case MERGE -> mergeExecutor;
             case RECOVERY -> recoveryExecutor;
+            case REQUESTED_RECOVERY -> recoveryExecutor::executeUrgently;
         };
     }
 

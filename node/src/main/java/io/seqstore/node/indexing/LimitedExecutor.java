@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 final class LimitedExecutor implements Executor {
     private final Executor delegate;
     private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+    private final Queue<Runnable> urgentTasks = new ArrayDeque<>();
     private int freeSlotCount;
     private boolean paused;
 
@@ -22,6 +23,12 @@ final class LimitedExecutor implements Executor {
         submitWaitingTasks();
     }
 
+    /** Runs {@code task} before the ordinary tasks, and also during a pause. */
+    synchronized void executeUrgently(Runnable task) {
+        urgentTasks.add(task);
+        submitWaitingTasks();
+    }
+
     synchronized void setPaused(boolean newPaused) {
         paused = newPaused;
         submitWaitingTasks();
@@ -33,9 +40,9 @@ final class LimitedExecutor implements Executor {
     }
 
     private void submitWaitingTasks() {
-        while (!paused && freeSlotCount > 0 && !waitingTasks.isEmpty()) {
+        while (freeSlotCount > 0 && (!urgentTasks.isEmpty() || (!paused && !waitingTasks.isEmpty()))) {
             freeSlotCount--;
-            Runnable task = waitingTasks.remove();
+            Runnable task = (urgentTasks.isEmpty() ? waitingTasks : urgentTasks).remove();
             delegate.execute(() -> {
                 try {
                     task.run();

@@ -3,9 +3,20 @@ package io.seqstore.node.indexing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.seqstore.replication.port.ReplicationLimits;
 import org.junit.jupiter.api.Test;
 
 class BacklogGaugeTest {
+    @Test
+    void ignoresTheVoidRangeOfAPromotion() {
+        BacklogGauge gauge = new BacklogGauge();
+        gauge.recordCheckpoint(999);
+        gauge.recordTask(1_000, 50_000_000);
+        gauge.recordCheckpoint(999 + ReplicationLimits.WINDOW + 200);
+
+        assertThat(gauge.estimateOverdueNanos(ReplicationLimits.WINDOW + 200)).isCloseTo(1e7, withinPercentage(1));
+    }
+
     @Test
     void countsOnlyGrowthBeyondTheSmallestExemptBacklog() {
         BacklogGauge gauge = new BacklogGauge();

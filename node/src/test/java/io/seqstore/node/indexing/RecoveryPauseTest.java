@@ -17,7 +17,8 @@ class RecoveryPauseTest {
             pool.setCatchingUp(true);
             CompletableFuture<Void> recovery = submitTask(pool, Priority.RECOVERY);
             // The only thread runs tasks in order, so a recovery task that was not held back would finish first.
-            for (Priority priority : List.of(Priority.REFRESH, Priority.BACKGROUND, Priority.MERGE)) {
+            for (Priority priority :
+                    List.of(Priority.REFRESH, Priority.BACKGROUND, Priority.MERGE, Priority.REQUESTED_RECOVERY)) {
                 assertThat(submitTask(pool, priority)).succeedsWithin(TIMEOUT);
             }
             assertThat(recovery).isNotDone();

@@ -63,7 +63,7 @@ public final class CopyContext {
     }
 
     public int getCatchUpWeight() {
-        if (isInSync()) {
+        if (isInSync() || host.getReplayTracker().hasFinished(getShardId())) {
             return 0;
         }
         return hasMinInSyncCopies() ? 1 : URGENT_CATCH_UP_WEIGHT;

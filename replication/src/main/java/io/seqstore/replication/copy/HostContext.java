@@ -24,6 +24,7 @@ public final class HostContext {
     private final HostConfig config;
     private final HostPorts ports;
     private final SlowDiskDetector slowDiskDetector;
+    private final ReplayTracker replayTracker = new ReplayTracker();
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private PeerConditions peerConditions = PeerConditions.NORMAL;
     private long linkResignationMillis = -LINK_RESIGNATION_INTERVAL_MILLIS;
@@ -108,6 +109,10 @@ public final class HostContext {
     /** Returns an id that is unique in this incarnation, so that no answer can match a later barrier. */
     public long allocateBarrierId() {
         return ++lastBarrierId;
+    }
+
+    public ReplayTracker getReplayTracker() {
+        return replayTracker;
     }
 
     public void setTotalCatchUpWeight(int weight) {

@@ -3,7 +3,9 @@ package io.seqstore.replication.replica;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.ReplayTracker;
 import io.seqstore.replication.copy.Role;
+import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.log.HistoryConflictException;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaRole implements Role {
     private final CopyContext copy;
     private final CopyLog log;
+    private final ReplayTracker replays;
     private @Nullable Session session;
     private long announcedGlobalCheckpoint = -1;
 
@@ -31,6 +34,9 @@ public final class ReplicaRole implements Role {
         SnapshotReceiver snapshotReceiver;
 
         boolean reportDue;
+        boolean admissionDeferred;
+        long admissionDeadlineMillis;
+        long replayEndSeqNo = Long.MAX_VALUE;
         long lastProbeId;
         RangeSet acknowledgedSlots = new RangeSet();
         long acknowledgedPersistedCheckpoint = -1;
@@ -45,6 +51,7 @@ public final class ReplicaRole implements Role {
     public ReplicaRole(CopyContext copy) {
         this.copy = copy;
         this.log = copy.getLog();
+        replays = copy.getHost().getReplayTracker();
     }
 
     /** Returns the highest session id seen in this term, or 0. */
@@ -113,6 +120,11 @@ public final class ReplicaRole implements Role {
         if (!copy.isInSync()) {
             log.persistState(); // Admission waits for the persisted checkpoint.
         }
+        if (log.getLocalCheckpoint() >= session.replayEndSeqNo) {
+            session.replayEndSeqNo = Long.MAX_VALUE;
+            replays.finishReplay(copy.getShardId());
+        }
+        session.admissionDeferred = shouldDeferAdmission(session);
         acknowledgeDurableSlots(session);
         if (copy.getRecovery().isRunning()
                 && copy.isInSync()
@@ -131,11 +143,14 @@ public final class ReplicaRole implements Role {
 
     @Override
     public boolean isIdle() {
-        return session == null || session.snapshotReceiver == null || session.snapshotReceiver.isFinished();
+        return session == null
+                || (!session.admissionDeferred
+                        && (session.snapshotReceiver == null || session.snapshotReceiver.isFinished()));
     }
 
     @Override
     public void close(String reason) {
+        replays.removeCopy(copy.getShardId());
         if (session != null && session.snapshotReceiver != null) {
             session.snapshotReceiver.close();
         }
@@ -144,6 +159,7 @@ public final class ReplicaRole implements Role {
     private void openSession(Session newSession) {
         close("superseded by session " + newSession.id);
         session = newSession;
+        newSession.admissionDeadlineMillis = copy.getNowMillis() + Timeouts.ADMISSION_DEFERRAL_MILLIS;
         // Storage discards the chunks of a file copy when the checkpoint moves.
         announcedGlobalCheckpoint = -1;
         ToReplica.Reconcile request = newSession.request;
@@ -163,6 +179,10 @@ public final class ReplicaRole implements Role {
             case ToReplica.Replicate replicate -> {
                 applyAnnouncement(replicate.globalCheckpoint(), replicate.retentionFloor());
                 applyRange(replicate);
+                if (replicate.delivery() == ToReplica.Delivery.CATCH_UP) {
+                    current.replayEndSeqNo = Math.max(current.request.maxSeqNo(), replicate.globalCheckpoint());
+                    replays.recordRange(copy.getShardId(), copy.getNowMillis());
+                }
             }
             case ToReplica.Checkpoint checkpoint ->
                 applyAnnouncement(checkpoint.globalCheckpoint(), checkpoint.retentionFloor());
@@ -243,6 +263,18 @@ public final class ReplicaRole implements Role {
                         : "reconciliation.range_applied");
     }
 
+    /**
+     * Writes wait for an admitted copy, and on this host they would queue behind the replays of the other copies. See
+     * journal/240-latency-during-catch-up.md.
+     */
+    private boolean shouldDeferAdmission(Session current) {
+        long nowMillis = copy.getNowMillis();
+        return nowMillis < current.admissionDeadlineMillis
+                && replays.isAnyReplayActive(nowMillis)
+                && !copy.isInSync()
+                && copy.hasMinInSyncCopies();
+    }
+
     private void acknowledgeDurableSlots(Session current) {
         RangeSet newSlots = new RangeSet();
         log.getDurableSlots().forEachRange((from, to) -> {
@@ -250,7 +282,10 @@ public final class ReplicaRole implements Role {
                 newSlots.addRange(from, to);
             }
         });
-        long persistedCheckpoint = log.getPersistedGlobalCheckpoint();
+        // The primary starts an admission only once it knows that the checkpoint is persisted.
+        long persistedCheckpoint = current.admissionDeferred
+                ? current.acknowledgedPersistedCheckpoint
+                : log.getPersistedGlobalCheckpoint();
         if (!newSlots.isEmpty()
                 || (persistedCheckpoint > current.acknowledgedPersistedCheckpoint && !log.hasPendingSync())) {
             newSlots.forEachRange(current.acknowledgedSlots::addRange);

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 
-/** Collects the documents of one segment. It is confined to its thread, which may have one open builder at a time. */
+/** Collects the documents of one segment. It is confined to its thread, which must close it exactly once. */
 public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     /** An upper estimate of the memory for one byte of source. */
     private static final int MAX_EXPANSION_FACTOR = 32;
@@ -18,7 +18,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     /** A document cannot be split, so only one builder in the process at a time takes those that may exceed its limit. */
     private static final ReentrantLock LARGE_DOCUMENT_LOCK = new ReentrantLock(true);
 
-    final BuildBuffers buffers = BuildBuffers.getForCurrentThread();
+    final BuildBuffers buffers = BuildBuffers.acquireBuffers();
 
     private final Map<String, FieldBuilder> fields = new LinkedHashMap<>();
     private final long memoryLimitBytes;

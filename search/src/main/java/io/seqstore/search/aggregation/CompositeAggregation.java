@@ -40,9 +40,12 @@ record CompositeAggregation(
     }
 
     /** Compares the first {@code length} elements. */
+    @SuppressWarnings("ReferenceEquality") // Readers reuse their keys, so equal ones are mostly identical.
     int compareKeys(List<@Nullable TypedValue> left, List<@Nullable TypedValue> right, int length) {
         for (int index = 0; index < length; index++) {
-            int comparison = sources.get(index).compareValues(left.get(index), right.get(index));
+            int comparison = left.get(index) == right.get(index)
+                    ? 0
+                    : sources.get(index).compareValues(left.get(index), right.get(index));
             if (comparison != 0) {
                 return comparison;
             }

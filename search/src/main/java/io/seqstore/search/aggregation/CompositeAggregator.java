@@ -29,6 +29,9 @@ final class CompositeAggregator extends BucketAggregator {
     private final List<@Nullable TypedValue> currentKey = new ArrayList<>();
     private int bucketCount;
     private int stepCount;
+
+    /** The highest key, once there are {@code size} keys. */
+    private @Nullable List<@Nullable TypedValue> bottomKey;
     /** The first document of the open segment that only selected keys and has not been counted, or -1. */
     private int firstDeferredDocument = -1;
 
@@ -107,9 +110,7 @@ final class CompositeAggregator extends BucketAggregator {
             context.getShard().getTask().checkActive();
         }
         int afterComparison = afterKey.isEmpty() ? 1 : aggregation.compareKeys(currentKey, afterKey, length);
-        if (afterComparison < 0
-                || (bucketsByKey.size() == aggregation.size()
-                        && aggregation.compareKeys(currentKey, bucketsByKey.lastKey(), length) > 0)) {
+        if (afterComparison < 0 || (bottomKey != null && aggregation.compareKeys(currentKey, bottomKey, length) > 0)) {
             if (length == 1) {
                 readers.getFirst().excludeKey(currentKey.getFirst(), afterComparison < 0);
             }
@@ -135,6 +136,7 @@ final class CompositeAggregator extends BucketAggregator {
                         -estimateKeyBytes(bucketsByKey.pollLastEntry().getKey()));
             }
             context.reserveBytes(estimateKeyBytes(currentKey));
+            bottomKey = bucketsByKey.size() == aggregation.size() ? bucketsByKey.lastKey() : null;
         }
         if (firstDeferredDocument < 0) {
             if (bucket == null || bucket == UNASSIGNED_BUCKET) {

@@ -8,6 +8,7 @@ import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class CompositeSourceReader {
     private int nextIndex;
     private @Nullable TypedValue[] termsByOrdinal = new TypedValue[0];
     private long termBytes;
+
+    // The numbers from runStart to runEnd, inclusive, have the key runKey. Timestamps mostly stay in one run.
+    private @Nullable TypedValue runKey;
+    private long runStart;
+    private long runEnd;
 
     // The column values of the open segment that can still belong to a result.
     private long minimumValue;
@@ -102,7 +108,7 @@ final class CompositeSourceReader {
         documentKeys.clear();
         while (nextIndex < valueCount && column.positions[nextIndex] == position) {
             long value = column.values[nextIndex++];
-            TypedValue key = type.isBinary() ? lookUpTerm((int) value) : source.toKey(type, value);
+            TypedValue key = type.isBinary() ? lookUpTerm((int) value) : computeKey(value);
             if (documentKeys.isEmpty() || !key.equals(documentKeys.getLast())) {
                 documentKeys.add(key);
             }
@@ -123,6 +129,21 @@ final class CompositeSourceReader {
         while (nextIndex < valueCount && column.positions[nextIndex] < position) {
             nextIndex++;
         }
+    }
+
+    private TypedValue computeKey(long value) {
+        if (runKey == null || value < runStart || value > runEnd) {
+            TypedValue key = source.toKey(type, value);
+            HistogramScale scale = source.scale();
+            if (!key.equals(runKey)) {
+                runKey = key;
+                runStart = value;
+                runEnd = value;
+            }
+            runStart = Math.min(runStart, value);
+            runEnd = Math.max(runEnd, scale == null ? value : scale.getRunEnd(type, value));
+        }
+        return Objects.requireNonNull(runKey);
     }
 
     private TypedValue lookUpTerm(int ordinal) throws IOException {

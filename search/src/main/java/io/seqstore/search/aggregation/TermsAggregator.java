@@ -182,11 +182,17 @@ final class TermsAggregator extends BucketAggregator {
                 continue;
             }
             Bucket bucket = usesMetrics ? buildBucket(parentBucket, key) : new Bucket(documentCount, noResults);
-            selected.add(new Candidate(key, Map.entry(dictionary.getValue(key), bucket)));
+            Map.Entry<TypedValue, Bucket> entry = Map.entry(dictionary.getValue(key), bucket);
+            if (selected.size() == aggregation.shardSize && order.compare(entry, selected.element().entry) > 0) {
+                droppedCount += documentCount;
+            } else {
+                selected.add(new Candidate(key, entry));
+            }
             if (selected.size() > aggregation.shardSize) {
                 droppedCount += selected.remove().entry.getValue().documentCount;
-                minimumCount =
-                        order.isByDescendingCount() ? selected.element().entry.getValue().documentCount : 0;
+            }
+            if (selected.size() == aggregation.shardSize && order.isByDescendingCount()) {
+                minimumCount = selected.element().entry.getValue().documentCount;
             }
         }
         TermsAggregation.Result result = aggregation.new Result(source.getResultFormat());

@@ -1,11 +1,13 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.search.index.segment.ColumnRangesQuery;
 import io.seqstore.search.index.segment.ExactPhraseQuery;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.SparseBatchReader;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.DateFormat;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * FieldKind} describes. A query on a field that is not searchable throws a status 400 error.
  */
 public final class SearchField {
+    /** One hash lookup per document is faster than more passes over the column. */
+    private static final int MAX_RANGE_COUNT = 6;
+
     private final FieldMapping mapping;
     private final String indexedName;
 
@@ -112,12 +117,23 @@ public final class SearchField {
 
     /** For numeric kinds. Both bounds are inclusive. */
     public Query newLongRangeQuery(long lower, long upper) {
-        return SortedNumericDocValuesField.newSlowRangeQuery(getSearchableName(), lower, upper);
+        Query query = SortedNumericDocValuesField.newSlowRangeQuery(getSearchableName(), lower, upper);
+        return isNearlySorted()
+                ? query
+                : new ColumnRangesQuery(indexedName, new long[] {lower}, new long[] {upper}, query);
     }
 
     /** For numeric kinds. */
     public Query newLongSetQuery(long[] values) {
-        return SortedNumericDocValuesField.newSlowSetQuery(getSearchableName(), values);
+        Query query = SortedNumericDocValuesField.newSlowSetQuery(getSearchableName(), values);
+        return isNearlySorted() || values.length > MAX_RANGE_COUNT
+                ? query
+                : new ColumnRangesQuery(indexedName, values, values, query);
+    }
+
+    /** Lucene accepts or skips most blocks of such a column by their bounds. */
+    private boolean isNearlySorted() {
+        return getKind().isDate() || mapping.equals(FieldCatalog.SEQ_NO);
     }
 
     /** For numeric kinds. {@link DocValues#unwrapSingleton} succeeds if no document of the leaf has several values. */

@@ -30,9 +30,6 @@ public final class FieldQueries {
     /** The transition table that one state becomes, after conversion to UTF-8. */
     private static final long AUTOMATON_STATE_BYTES = 1024;
 
-    /** A range compares many packed values at once, so this many ranges are faster than one hash lookup per document. */
-    private static final int MAX_SEPARATE_VALUE_COUNT = 4;
-
     private FieldQueries() {}
 
     /**
@@ -154,7 +151,7 @@ public final class FieldQueries {
             if (field.getKind().isNumeric()) {
                 NumericRange range =
                         NumericRange.resolve(field, RangeBounds.ofValue(value, ZoneOffset.UTC), context.getNowMillis());
-                if (range.lower() == range.upper() && values.size() > MAX_SEPARATE_VALUE_COUNT) {
+                if (range.lower() == range.upper()) {
                     numbers.add(range.lower());
                 } else {
                     queries.add(range.toQuery(context, field));

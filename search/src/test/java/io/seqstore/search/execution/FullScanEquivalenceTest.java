@@ -222,6 +222,17 @@ class FullScanEquivalenceTest extends LocalSearchTestBase {
                             presentCount,
                             presentCount,
                             matches.size() - presentCount);
+            assertThat(runSearch(("{'size':0,'track_total_hits':true,'query':{'bool':{'filter':[" + query
+                                            + ",{'bool':{'should':[{'term':{'FIELD':102}},{'range':{'FIELD':{'gt':120}}}]}}],'must_not':{'term':{'dense':104}}}}}")
+                                    .replace("FIELD", field))
+                            .getTotalHits())
+                    .isEqualTo(countDocuments(
+                            matches.stream()
+                                    .filter(document ->
+                                            !document.getValues("dense").contains(104))
+                                    .toList(),
+                            field,
+                            value -> value == 102 || value > 120));
             assertThat(runAggregation(query, "{'missing':{'field':'" + field + "'}}")
                             .get("doc_count")
                             .asLong())

@@ -15,13 +15,15 @@ public final class ControlThreads {
 
     /** After shutdown, the executor discards tasks. */
     public static ScheduledExecutorService createExecutor(String threadName) {
-        return new ScheduledThreadPoolExecutor(
+        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy()) {
             @Override
             public void execute(Runnable task) {
                 super.execute(() -> runLogged(task));
             }
         };
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        return executor;
     }
 
     /** Runs {@code task} now and then periodically, also after it throws. */

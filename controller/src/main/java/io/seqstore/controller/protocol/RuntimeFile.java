@@ -28,11 +28,20 @@ public final class RuntimeFile {
     private byte[] lastRecord = new byte[0];
     private boolean failed;
 
-    /** The file name is derived from {@code nodeName} and {@code subject}, the path that the record describes. */
     public RuntimeFile(Path directory, String nodeName, Path subject) {
         this.directory = directory;
+        path = resolvePath(directory, nodeName, subject);
+    }
+
+    /** Returns a path in the shared {@code directory} that is unique to {@code nodeName} and the data path {@code subject}. */
+    public static Path resolvePath(Path directory, String nodeName, Path subject) {
         String key = nodeName + subject.toAbsolutePath().normalize();
-        path = directory.resolve(subject.getFileName() + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
+        return directory.resolve(subject.getFileName() + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
+    }
+
+    /** Fails for a directory that another user created. */
+    public static void createPrivateDirectory(Path directory) throws IOException {
+        Files.setPosixFilePermissions(Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
     }
 
     /** Returns null if there is no record. */
@@ -48,9 +57,7 @@ public final class RuntimeFile {
         }
         try {
             if (lastRecord.length == 0) {
-                // This also fails for a directory that another user created.
-                Files.setPosixFilePermissions(
-                        Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+                createPrivateDirectory(directory);
             }
             // Ratis interrupts its threads, which would abort a write to a FileChannel.
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {

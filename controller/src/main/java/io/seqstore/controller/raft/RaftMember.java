@@ -63,6 +63,7 @@ final class RaftMember implements AutoCloseable {
     RaftMember(
             RaftOptions options,
             Transport transport,
+            TransportRpc.Sender sender,
             RaftNode.Listener listener,
             LongSupplier witnessedIndex,
             RaftProperties properties)
@@ -72,7 +73,7 @@ final class RaftMember implements AutoCloseable {
         peerId = RaftPeerId.valueOf(options.nodeName());
         progressRecord = new ProgressRecord(options);
         stateMachine = new RatisStateMachine(listener, this);
-        rpc = new TransportRpc(transport, this);
+        rpc = new TransportRpc(transport.getLocalEndpoint(), sender, this);
         failover = new LeaderFailover(options.nodeName(), this, transport);
         List<RaftPeer> peers = registerPeers(options.initialVoters());
         boolean isInitialVoter = knownEndpoints.containsKey(options.nodeName());

@@ -1,5 +1,6 @@
 package io.seqstore.controller.raft;
 
+import java.util.concurrent.TimeUnit;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
@@ -101,6 +102,9 @@ public final class RaftNode implements AutoCloseable {
                         requestExecutor)));
         ControlThreads.scheduleRepeated(recoveryExecutor, TICK_MILLIS, this::runRecoveryRound);
         ControlThreads.scheduleRepeated(executor, TICK_MILLIS, this::superviseMember);
+        if (options.initialVoters().size() > 1) {
+            executor.schedule(() -> requestExecutor.execute(new LeaderWarmup(options, transport)), LeaderWarmup.DELAY_SECONDS, TimeUnit.SECONDS);
+        }
         return started;
     }
 
@@ -311,6 +315,7 @@ public final class RaftNode implements AutoCloseable {
         RaftMember created = new RaftMember(
                 options,
                 transport,
+                TransportRpc.Sender.of(transport),
                 listener,
                 () -> getAcceptedLoss() == null ? unmatchedWitnesses.getMaxRaftIndex() : -1,
                 options.createProperties(electionBackoff.getMultiplier(), truncateCorruptLog));

@@ -1,5 +1,7 @@
 package io.seqstore.controller.raft;
 
+import java.util.concurrent.CompletableFuture;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
@@ -37,13 +39,24 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 final class TransportRpc implements RaftServerRpc {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
-    private final Transport transport;
+    /** Delivers an encoded request to another voter, and completes with its encoded reply. */
+    interface Sender {
+        CompletableFuture<byte[]> sendRequest(ControllerAddress voter, int messageType, byte[] request);
+
+        static Sender of(Transport transport) {
+            return (voter, messageType, request) -> transport.request(voter.endpoint(), Lane.CONTROL, messageType, new WireWriter().writeByteArray(request), REQUEST_TIMEOUT).thenApply(WireReader::readByteArray);
+        }
+    }
+
+    private final Endpoint localEndpoint;
+    private final Sender sender;
     private final RaftMember member;
     private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
     private final Map<ByteString, TermIndex> acknowledgedEntries = new ConcurrentHashMap<>();
 
-    TransportRpc(Transport transport, RaftMember member) {
-        this.transport = transport;
+    TransportRpc(Endpoint localEndpoint, Sender sender, RaftMember member) {
+        this.localEndpoint = localEndpoint;
+        this.sender = sender;
         this.member = member;
     }
 
@@ -131,8 +144,7 @@ final class TransportRpc implements RaftServerRpc {
     @Override
     public InetSocketAddress getInetSocketAddress() {
         return InetSocketAddress.createUnresolved(
-                transport.getLocalEndpoint().host(),
-                transport.getLocalEndpoint().port());
+localEndpoint.host(), localEndpoint.port());
     }
 
     @Override
@@ -179,15 +191,7 @@ final class TransportRpc implements RaftServerRpc {
         }
         member.recordProgress();
         try {
-            return transport
-                    .request(
-                            endpoint,
-                            Lane.CONTROL,
-                            messageType,
-                            new WireWriter().writeByteArray(request.toByteArray()),
-                            REQUEST_TIMEOUT)
-                    .get()
-                    .readByteArray();
+            return sender.sendRequest(new ControllerAddress(voterName, endpoint), messageType, request.toByteArray()).get();
         } catch (ExecutionException e) {
             throw new IOException(e);
         } catch (InterruptedException e) {

@@ -263,7 +263,7 @@ public final class ControllerServer implements AutoCloseable {
         if (++tickCount % TICKS_PER_SECOND != 0) {
             return;
         }
-        publisher.expirePolls();
+        publisher.expirePolls(raft.findVoters());
         failureDetector.removeDepartedNodes(state.metadata());
         if (leaderTerm > 0) {
             proposeCommands(failureDetector.collectLogPositions());

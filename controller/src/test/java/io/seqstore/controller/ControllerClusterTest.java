@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.Checksums;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
@@ -325,6 +326,41 @@ class ControllerClusterTest {
         awaitCaughtUp("d");
         cluster.killMembers("b");
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+    }
+
+    @Test
+    void startingNodeFindsALeaderThatIsNotInItsConfiguration() throws IOException {
+        cluster.startMembers("d");
+        cluster.awaitRegistrations();
+        cluster.getClient("d").changeVoters(cluster.getAddress("d"), null).join();
+        awaitCaughtUp("d");
+        List.of("a", "b", "c")
+                .forEach(name -> cluster.getClient("d").changeVoters(null, name).join());
+        cluster.startMembers("e");
+        cluster.awaitRegistrations();
+        assertThat(cluster.getClient("e").getMetadata().getEntries("test")).hasSize(1);
+    }
+
+    @Test
+    void corruptTermFilesOnAllControllersLoseNoLog() throws IOException {
+        cluster.killMembers("a", "b", "c");
+        for (String name : List.of("a", "b", "c")) {
+            Files.writeString(directory.resolve(name, RAFT_DIRECTORY, "current/raft-meta"), "corrupt");
+            eraseRuntimeDirectory(name);
+        }
+        cluster.startMembers("a", "b", "c");
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+    }
+
+    @Test
+    void snapshotInANewerFormatStopsTheStartAndIsKept() throws IOException {
+        cluster.killMembers("a");
+        WireWriter writer = new WireWriter().writeInt(0).writeInt(99);
+        writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), 0, writer.getLength()));
+        Path snapshot = Files.write(directory.resolve("a", RAFT_DIRECTORY, "sm/snapshot.9_999"), writer.toByteArray());
+        cluster.startMembers("a");
+        assertThatThrownBy(cluster.getServer("a").getStartup()::join).hasMessageContaining("formatVersion=99");
+        assertThat(snapshot).exists();
     }
 
     private ClusterMetadata putEntry(String name, String json) {

@@ -7,12 +7,14 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.controller.protocol.ClusterWitness;
+import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,7 @@ public final class MetadataSubscription {
     private final Set<Runnable> waiters = ConcurrentHashMap.newKeySet();
     private final Set<ControllerAddress> polledControllers = new HashSet<>();
     private final Set<ControllerAddress> unreachableControllers = ConcurrentHashMap.newKeySet();
+    private final Map<ControllerAddress, List<ControllerAddress>> reportedVoters = new HashMap<>();
     private volatile List<ControllerAddress> controllers;
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private long nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS / 5;
@@ -99,9 +102,10 @@ public final class MetadataSubscription {
         return result;
     }
 
-    /** Polls the configured controllers and those that the metadata lists. Runs on the executor. */
+    /** Polls the configured controllers and those that the metadata or a controller lists. Runs on the executor. */
     public void pollControllers() {
         Map<String, ControllerAddress> byName = new TreeMap<>();
+        reportedVoters.values().stream().flatMap(List::stream).forEach(voter -> byName.put(voter.name(), voter));
         for (NodeMetadata node : metadata.getNodes()) {
             if (node.descriptor().hasControllerRole()) {
                 byName.put(node.name(), new ControllerAddress(node.name(), node.transportEndpoint()));
@@ -135,6 +139,7 @@ public final class MetadataSubscription {
     }
 
     private void retryPoll(ControllerAddress controller, long failureCount, StoreException failure) {
+        reportedVoters.remove(controller);
         boolean unreachable = failure.getStatus() == 503;
         if ((!unreachable || metadata.getVersion() == 0) && System.nanoTime() - nextWarningNanos >= 0) {
             nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
@@ -151,10 +156,12 @@ public final class MetadataSubscription {
     }
 
     private void handleResponse(ControllerAddress controller, WireReader response) {
-        if (!response.hasRemaining()) {
+        long leaderTerm = response.readVarLong();
+        if (leaderTerm == 0) {
+            reportedVoters.put(controller, ControllerMembership.readVoters(response));
+            pollControllers();
             return;
         }
-        long leaderTerm = response.readVarLong();
         ClusterWitness witness = ClusterWitness.readFrom(response);
         List<MetadataDelta> deltas = response.readList(MetadataDelta::readFrom);
         boolean newer = witness.metadataVersion() > metadata.getVersion();

@@ -15,13 +15,16 @@ public final class ControlThreads {
 
     /** After shutdown, the executor discards tasks. */
     public static ScheduledExecutorService createExecutor(String threadName) {
-        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy()) {
-            @Override
-            public void execute(Runnable task) {
-                super.execute(() -> runLogged(task));
-            }
-        };
+        ScheduledThreadPoolExecutor executor =
+                new ScheduledThreadPoolExecutor(
+                        1,
+                        Thread.ofPlatform().name(threadName).daemon().factory(),
+                        new ThreadPoolExecutor.DiscardPolicy()) {
+                    @Override
+                    public void execute(Runnable task) {
+                        super.execute(() -> runLogged(task));
+                    }
+                };
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         return executor;
     }

@@ -8,13 +8,18 @@ import java.util.List;
 /** The voting controllers, as their leader knows them. */
 public record ControllerMembership(String leaderName, List<ControllerAddress> voters) {
     public static ControllerMembership readFrom(WireReader reader) {
-        return new ControllerMembership(
-                reader.readString(), reader.readList(input -> ControllerAddress.parse(input.readString())));
+        return new ControllerMembership(reader.readString(), readVoters(reader));
+    }
+
+    public static List<ControllerAddress> readVoters(WireReader reader) {
+        return reader.readList(input -> ControllerAddress.parse(input.readString()));
+    }
+
+    public static WireWriter writeVoters(WireWriter writer, List<ControllerAddress> voters) {
+        return writer.writeCollection(voters, (voter, output) -> output.writeString(voter.toString()));
     }
 
     public WireWriter encode() {
-        return new WireWriter()
-                .writeString(leaderName)
-                .writeCollection(voters, (voter, output) -> output.writeString(voter.toString()));
+        return writeVoters(new WireWriter().writeString(leaderName), voters);
     }
 }

@@ -1,30 +1,30 @@
 package io.seqstore.controller.raft;
 
-import java.util.Objects;
-import io.seqstore.controller.state.Command;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import io.seqstore.common.settings.ControllerAddress;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.nio.file.Path;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.server.RaftServerConfigKeys;
-import io.seqstore.controller.protocol.RuntimeFile;
-import org.apache.ratis.util.SizeInBytes;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import io.seqstore.transport.Transport;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import org.apache.ratis.util.FileUtils;
+import io.seqstore.controller.protocol.RuntimeFile;
+import io.seqstore.controller.state.Command;
+import io.seqstore.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a temporary Raft group of two voters inside this process. A follower would otherwise load and link about 250 classes
@@ -47,7 +47,10 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
 
     LeaderWarmup(RaftOptions options, Transport transport) {
         this.transport = transport;
-        directory = RuntimeFile.resolvePath(options.runtimeDirectory(), options.nodeName(), options.dataDirectory().resolve("warmup"));
+        directory = RuntimeFile.resolvePath(
+                options.runtimeDirectory(),
+                options.nodeName(),
+                options.dataDirectory().resolve("warmup"));
     }
 
     @Override
@@ -65,12 +68,16 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
     long runTemporaryGroup() throws IOException, InterruptedException, ExecutionException, TimeoutException {
         RuntimeFile.createPrivateDirectory(Objects.requireNonNull(directory.getParent()));
         FileUtils.deleteFully(directory);
-        try (RaftMember _ = openMember(VOTER_NAMES.getFirst()); RaftMember _ = openMember(VOTER_NAMES.getLast())) {
+        try (RaftMember _ = openMember(VOTER_NAMES.getFirst());
+                RaftMember _ = openMember(VOTER_NAMES.getLast())) {
             RaftMember leader = waitForLeader();
             commitEntry(leader);
             leader.requestNewTerm(leader.getInfo().getCurrentTerm());
             leader.startNewTermIfNeeded();
-            return commitEntry(waitForLeader());
+            // A leader that outlived its follower would log an error.
+            try (RaftMember secondLeader = waitForLeader()) {
+                return commitEntry(secondLeader);
+            }
         } finally {
             FileUtils.deleteFully(directory);
         }
@@ -85,8 +92,11 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
     }
 
     private RaftMember openMember(String name) throws IOException {
-        List<ControllerAddress> voters = VOTER_NAMES.stream().map(voterName -> new ControllerAddress(voterName, transport.getLocalEndpoint())).toList();
-        RaftOptions options = new RaftOptions(name, directory.resolve(name), directory, voters, Duration.ZERO, RaftOptions.DEFAULT_SNAPSHOT_INTERVAL);
+        List<ControllerAddress> voters = VOTER_NAMES.stream()
+                .map(voterName -> new ControllerAddress(voterName, transport.getLocalEndpoint()))
+                .toList();
+        RaftOptions options = new RaftOptions(
+                name, directory.resolve(name), directory, voters, Duration.ZERO, RaftOptions.DEFAULT_SNAPSHOT_INTERVAL);
         RaftProperties properties = options.createProperties(ELECTION_TIMEOUT_MULTIPLIER, false);
         // Only a garbage collection frees the direct write buffer, and an idle node has none.
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("4KB"));
@@ -103,7 +113,8 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
             if (receiver == null) {
                 throw new IOException("voter [" + voter.name() + "] is not open");
             }
-            return CompletableFuture.completedFuture(receiver.getRpc().handleRequest(messageType, request).toByteArray());
+            return CompletableFuture.completedFuture(
+                    receiver.getRpc().handleRequest(messageType, request).toByteArray());
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -120,8 +131,12 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
         throw new TimeoutException("the temporary Raft group had no leader for " + TIMEOUT_SECONDS + " s");
     }
 
-    private static long commitEntry(RaftMember leader) throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        WireWriter entry = new WireWriter().writeByte(RaftOptions.ENTRY_FORMAT_VERSION).writeLong(0).writeCollection(List.of(new Command.InitializeCluster("warmup")), Command::writeTo);
+    private static long commitEntry(RaftMember leader)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        WireWriter entry = new WireWriter()
+                .writeByte(RaftOptions.ENTRY_FORMAT_VERSION)
+                .writeLong(0)
+                .writeCollection(List.of(new Command.InitializeCluster("warmup")), Command::writeTo);
         RaftClientReply reply = leader.appendEntry(entry).get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
         if (!reply.isSuccess()) {
             throw reply.getException();

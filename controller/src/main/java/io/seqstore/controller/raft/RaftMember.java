@@ -54,6 +54,7 @@ final class RaftMember implements AutoCloseable {
     private final LongSupplier witnessedIndex;
     private final RejoinGate gate = new RejoinGate();
     private final ProgressRecord progressRecord;
+    private final RatisMetadataFiles metadataFiles;
     private final RatisStateMachine stateMachine;
     private final TransportRpc rpc;
     private final LeaderFailover failover;
@@ -72,6 +73,8 @@ final class RaftMember implements AutoCloseable {
         this.witnessedIndex = witnessedIndex;
         peerId = RaftPeerId.valueOf(options.nodeName());
         progressRecord = new ProgressRecord(options);
+        metadataFiles = new RatisMetadataFiles(getLogDirectory(options));
+        metadataFiles.restoreFiles();
         stateMachine = new RatisStateMachine(listener, this);
         rpc = new TransportRpc(transport.getLocalEndpoint(), sender, this);
         failover = new LeaderFailover(options.nodeName(), this, transport);
@@ -126,7 +129,7 @@ final class RaftMember implements AutoCloseable {
     }
 
     boolean hasFailed() {
-        return stateMachine.hasLogFailed() || !getInfo().isAlive();
+        return stateMachine.hasLogFailed() || !getInfo().isAlive() || !metadataFiles.preserveFiles();
     }
 
     TermIndex getLastEntry() {
@@ -152,10 +155,11 @@ final class RaftMember implements AutoCloseable {
 
     /** Must precede each Raft message and each published state. */
     void recordProgress() {
+        metadataFiles.preserveFiles();
         if (gate.getDirectoryState() == DirectoryState.CURRENT && !isSoleVoter()) {
             synchronized (progressRecord) {
                 progressRecord.recordProgress(
-                        getInfo().getCurrentTerm(),
+                        metadataFiles.getDurableTerm(),
                         selectLaterOfSnapshotAnd(division.getRaftLog().getTermIndex(getFlushIndex())));
             }
         }

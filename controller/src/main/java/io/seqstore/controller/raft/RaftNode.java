@@ -1,6 +1,5 @@
 package io.seqstore.controller.raft;
 
-import java.util.concurrent.TimeUnit;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
@@ -8,7 +7,9 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.controller.protocol.StateFile;
 import io.seqstore.controller.state.Command;
+import io.seqstore.storage.io.UnsupportedFormatException;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +40,9 @@ public final class RaftNode implements AutoCloseable {
     private static final long TICK_MILLIS = 100;
     private static final int TICKS_PER_REOPEN = 10;
     private static final int TICKS_PER_WARNING = 100;
+
+    /** More than Ratis writes while it opens a directory. */
+    private static final int PROBE_BYTES = 256 << 10;
 
     /** Called on Ratis threads. */
     public interface Listener {
@@ -103,7 +108,10 @@ public final class RaftNode implements AutoCloseable {
         ControlThreads.scheduleRepeated(recoveryExecutor, TICK_MILLIS, this::runRecoveryRound);
         ControlThreads.scheduleRepeated(executor, TICK_MILLIS, this::superviseMember);
         if (options.initialVoters().size() > 1) {
-            executor.schedule(() -> requestExecutor.execute(new LeaderWarmup(options, transport)), LeaderWarmup.DELAY_SECONDS, TimeUnit.SECONDS);
+            executor.schedule(
+                    () -> requestExecutor.execute(new LeaderWarmup(options, transport)),
+                    LeaderWarmup.DELAY_SECONDS,
+                    TimeUnit.SECONDS);
         }
         return started;
     }
@@ -141,6 +149,12 @@ public final class RaftNode implements AutoCloseable {
 
     public List<ControllerAddress> getVoters() {
         return getMember().getVoters();
+    }
+
+    /** Returns no voter while Ratis is being reopened. */
+    public List<ControllerAddress> findVoters() {
+        RaftMember current = member;
+        return current == null ? List.of() : current.getVoters();
     }
 
     /** Commits one log entry and returns the state machine's reply. Fails with status 503. */
@@ -274,9 +288,15 @@ public final class RaftNode implements AutoCloseable {
     /** Falls back to the readable prefix of the log, then to an empty directory. Both count as a replaced directory. */
     private RaftMember openMember() throws IOException {
         try {
-            TornLogTail.truncateTornEntry(RaftMember.getLogDirectory(options));
-            return createMember(false);
+            return openIntactMember();
         } catch (IOException | RuntimeException e) {
+            requireCorruption(e);
+        }
+        try {
+            // The disk may have been full during the first attempt.
+            return openIntactMember();
+        } catch (IOException | RuntimeException e) {
+            requireCorruption(e);
             LOG.warn(
                     "cannot read controller directory [{}], truncating its log: {}",
                     options.getRaftDirectory(),
@@ -292,11 +312,29 @@ public final class RaftNode implements AutoCloseable {
             if (options.initialVoters().size() == 1) {
                 throw e;
             }
+            requireCorruption(e);
             Path corruptDirectory = createCorruptPath();
             LOG.warn("moving the corrupt controller directory to [{}]: {}", corruptDirectory, e.toString());
             Files.move(options.getRaftDirectory(), corruptDirectory);
             return createMember(false);
         }
+    }
+
+    private RaftMember openIntactMember() throws IOException {
+        TornLogTail.truncateTornEntry(RaftMember.getLogDirectory(options));
+        return createMember(false);
+    }
+
+    /** Throws if a newer format or a disk that refuses writes can explain {@code failure}, so that nothing is discarded. */
+    private void requireCorruption(Exception failure) throws IOException {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof UnsupportedFormatException unsupported) {
+                throw unsupported;
+            }
+        }
+        Path probePath = options.dataDirectory().resolve("controller.probe");
+        StateFile.writeFile(probePath, writer -> writer.writeByteArray(new byte[PROBE_BYTES]));
+        Files.delete(probePath);
     }
 
     private Path createCorruptPath() {
@@ -319,7 +357,13 @@ public final class RaftNode implements AutoCloseable {
                 listener,
                 () -> getAcceptedLoss() == null ? unmatchedWitnesses.getMaxRaftIndex() : -1,
                 options.createProperties(electionBackoff.getMultiplier(), truncateCorruptLog));
-        if (!created.isLogBehindSnapshot()) {
+        long logTerm = created.getLastEntry().getTerm();
+        if (created.getInfo().getCurrentTerm() < logTerm) {
+            // The term file was corrupt, or could not be written.
+            created.close();
+            new RatisMetadataFiles(RaftMember.getLogDirectory(options)).writeTerm(logTerm);
+            return createMember(truncateCorruptLog);
+        } else if (!created.isLogBehindSnapshot()) {
             return created;
         }
         created.close();

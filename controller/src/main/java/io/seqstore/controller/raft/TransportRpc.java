@@ -1,9 +1,8 @@
 package io.seqstore.controller.raft;
 
-import java.util.concurrent.CompletableFuture;
-import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.transport.Lane;
@@ -14,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -44,7 +44,14 @@ final class TransportRpc implements RaftServerRpc {
         CompletableFuture<byte[]> sendRequest(ControllerAddress voter, int messageType, byte[] request);
 
         static Sender of(Transport transport) {
-            return (voter, messageType, request) -> transport.request(voter.endpoint(), Lane.CONTROL, messageType, new WireWriter().writeByteArray(request), REQUEST_TIMEOUT).thenApply(WireReader::readByteArray);
+            return (voter, messageType, request) -> transport
+                    .request(
+                            voter.endpoint(),
+                            Lane.CONTROL,
+                            messageType,
+                            new WireWriter().writeByteArray(request),
+                            REQUEST_TIMEOUT)
+                    .thenApply(WireReader::readByteArray);
         }
     }
 
@@ -143,8 +150,7 @@ final class TransportRpc implements RaftServerRpc {
 
     @Override
     public InetSocketAddress getInetSocketAddress() {
-        return InetSocketAddress.createUnresolved(
-localEndpoint.host(), localEndpoint.port());
+        return InetSocketAddress.createUnresolved(localEndpoint.host(), localEndpoint.port());
     }
 
     @Override
@@ -191,7 +197,8 @@ localEndpoint.host(), localEndpoint.port());
         }
         member.recordProgress();
         try {
-            return sender.sendRequest(new ControllerAddress(voterName, endpoint), messageType, request.toByteArray()).get();
+            return sender.sendRequest(new ControllerAddress(voterName, endpoint), messageType, request.toByteArray())
+                    .get();
         } catch (ExecutionException e) {
             throw new IOException(e);
         } catch (InterruptedException e) {

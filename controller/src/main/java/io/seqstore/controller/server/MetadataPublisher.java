@@ -2,7 +2,9 @@ package io.seqstore.controller.server;
 
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.raft.AppliedState;
 import io.seqstore.transport.InboundMessage;
@@ -70,12 +72,12 @@ public final class MetadataPublisher {
         }
     }
 
-    public void expirePolls() {
+    public void expirePolls(List<ControllerAddress> voters) {
         long nowNanos = System.nanoTime();
         pollsByNode.values().removeIf(open -> {
             boolean expired = nowNanos - open.expiryNanos >= 0;
             if (expired) {
-                open.message.respond(new WireWriter(0));
+                open.message.respond(ControllerMembership.writeVoters(new WireWriter().writeVarLong(0), voters));
             }
             return expired;
         });

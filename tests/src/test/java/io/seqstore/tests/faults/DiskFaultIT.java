@@ -2,6 +2,7 @@ package io.seqstore.tests.faults;
 
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.injection.Fault;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,32 @@ class DiskFaultIT {
                 String node = scenario.findControllerLeader("node-1");
                 scenario.triggerFault(new Fault.FullDisk(), node, () -> scenario.requestCompaction(node));
                 restartNode(scenario, node);
+            }
+            scenario.checkPromises();
+        }
+    }
+
+    /** The pause starts elections whose terms cannot be written. */
+    @Test
+    void keepsTheMetadataWhenAllDisksAreFullDuringAnElection() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            String[] nodes = scenario.getDataNodesExcept();
+            for (int round = 0; round < 2 * ROUND_COUNT; round++) {
+                String leader = scenario.findControllerLeader("node-1");
+                scenario.injectFault(new Fault.FullDisk(), nodes);
+                scenario.pauseNode(leader);
+                scenario.runWorkload(2_500);
+                scenario.resumeNode(leader);
+                scenario.runWorkload(4_000);
+                if (round % 2 == 0) {
+                    scenario.rebootHosts(nodes);
+                } else {
+                    scenario.injectFault(new Fault.None(), nodes);
+                }
+                scenario.recoverCluster();
+            }
+            for (String node : nodes) {
+                assertThat(scenario.cluster.readLog(node)).doesNotContain("truncating its log");
             }
             scenario.checkPromises();
         }

@@ -1,5 +1,8 @@
 package io.seqstore.search.index.segment;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.BitSet;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Matches a few ranges of a numeric column, a window of documents at a time. Lucene's equivalent tests each document by itself
- * if it has several values or is part of a disjunction.
+ * if it has several values or is part of a disjunction. Its weights are not thread-safe.
  */
 public final class ColumnRangesQuery extends Query {
     /** Lucene tests one candidate in about the time that a window needs for this many documents. */
@@ -50,6 +53,9 @@ public final class ColumnRangesQuery extends Query {
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
         Weight equivalentWeight = searcher.rewrite(equivalent).createWeight(searcher, scoreMode, boost);
         return new ConstantScoreWeight(this, boost) {
+private final Map<LeafReaderContext, BitSet> emptyWindowsByLeaf = new HashMap<>();
+
+
             @Override
             public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
                 ScorerSupplier perDocument = equivalentWeight.scorerSupplier(leaf);
@@ -58,7 +64,7 @@ public final class ColumnRangesQuery extends Query {
                 }
                 int maxDocument = leaf.reader().maxDoc();
                 DocIdSetIterator matches =
-                        new WindowIterator(DocValues.getSortedNumeric(leaf.reader(), field), maxDocument);
+                        new WindowIterator(DocValues.getSortedNumeric(leaf.reader(), field), maxDocument, emptyWindowsByLeaf.computeIfAbsent(leaf, _ -> new BitSet()));
                 return new SelectingSupplier(
                         perDocument,
                         ConstantScoreScorerSupplier.fromIterator(matches, score(), scoreMode, maxDocument));
@@ -125,11 +131,14 @@ public final class ColumnRangesQuery extends Query {
         private final SortedNumericDocValues values;
         private final int maxDocument;
         private final FixedBitSet windowMatches = new FixedBitSet(WINDOW_SIZE);
-        private int windowStart;
+        
+/** Shared, because a sort creates an iterator for each range that it visits, and each looks ahead for its next match. */
+private final BitSet emptyWindows;
+
+private int windowStart;
         private int windowEnd;
 
-        WindowIterator(SortedNumericDocValues values, int maxDocument) {
-            this.values = values;
+        WindowIterator(SortedNumericDocValues values, int maxDocument, BitSet emptyWindows) { this.emptyWindows = emptyWindows; this.values = values;
             this.maxDocument = maxDocument;
         }
 
@@ -142,12 +151,9 @@ public final class ColumnRangesQuery extends Query {
         public int advance(int target) throws IOException {
             for (int next = target; next < maxDocument; next = windowEnd) {
                 if (next >= windowEnd) {
-                    windowStart = next;
-                    windowEnd = Math.min(maxDocument, (next | (WINDOW_SIZE - 1)) + 1);
-                    windowMatches.clear();
-                    matchRanges(windowStart, windowEnd, windowMatches, windowStart);
+                    loadWindow(emptyWindows.nextClearBit(next / WINDOW_SIZE));
                 }
-                int bit = windowMatches.nextSetBit(next - windowStart);
+                int bit = windowMatches.nextSetBit(Math.max(0, next - windowStart));
                 if (bit != NO_MORE_DOCS) {
                     doc = windowStart + bit;
                     return doc;
@@ -165,7 +171,14 @@ public final class ColumnRangesQuery extends Query {
             }
         }
 
-        /** A {@link ColumnCursor} can match the same documents again. */
+        private void loadWindow(int window) throws IOException {
+windowStart = Math.min(maxDocument, window * WINDOW_SIZE);
+windowEnd = Math.min(maxDocument, windowStart + WINDOW_SIZE);
+windowMatches.clear();
+matchRanges(windowStart, windowEnd, windowMatches, windowStart);
+emptyWindows.set(window, windowMatches.scanIsEmpty()); }
+
+/** A {@link ColumnCursor} can match the same documents again. */
         private void matchRanges(int start, int end, FixedBitSet matches, int offset) throws IOException {
             for (int index = 0; index < lowerBounds.length; index++) {
                 values.rangeIntoBitSet(start, end, lowerBounds[index], upperBounds[index], matches, offset);

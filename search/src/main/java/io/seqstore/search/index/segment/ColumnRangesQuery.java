@@ -1,9 +1,9 @@
 package io.seqstore.search.index.segment;
 
+import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.BitSet;
-import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -53,8 +53,7 @@ public final class ColumnRangesQuery extends Query {
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
         Weight equivalentWeight = searcher.rewrite(equivalent).createWeight(searcher, scoreMode, boost);
         return new ConstantScoreWeight(this, boost) {
-private final Map<LeafReaderContext, BitSet> emptyWindowsByLeaf = new HashMap<>();
-
+            private final Map<LeafReaderContext, BitSet> emptyWindowsByLeaf = new HashMap<>();
 
             @Override
             public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
@@ -63,8 +62,10 @@ private final Map<LeafReaderContext, BitSet> emptyWindowsByLeaf = new HashMap<>(
                     return perDocument;
                 }
                 int maxDocument = leaf.reader().maxDoc();
-                DocIdSetIterator matches =
-                        new WindowIterator(DocValues.getSortedNumeric(leaf.reader(), field), maxDocument, emptyWindowsByLeaf.computeIfAbsent(leaf, _ -> new BitSet()));
+                DocIdSetIterator matches = new WindowIterator(
+                        DocValues.getSortedNumeric(leaf.reader(), field),
+                        maxDocument,
+                        emptyWindowsByLeaf.computeIfAbsent(leaf, _ -> new BitSet()));
                 return new SelectingSupplier(
                         perDocument,
                         ConstantScoreScorerSupplier.fromIterator(matches, score(), scoreMode, maxDocument));
@@ -131,14 +132,16 @@ private final Map<LeafReaderContext, BitSet> emptyWindowsByLeaf = new HashMap<>(
         private final SortedNumericDocValues values;
         private final int maxDocument;
         private final FixedBitSet windowMatches = new FixedBitSet(WINDOW_SIZE);
-        
-/** Shared, because a sort creates an iterator for each range that it visits, and each looks ahead for its next match. */
-private final BitSet emptyWindows;
 
-private int windowStart;
+        /** Shared, because a sort creates an iterator for each range that it visits, and each looks ahead for its next match. */
+        private final BitSet emptyWindows;
+
+        private int windowStart;
         private int windowEnd;
 
-        WindowIterator(SortedNumericDocValues values, int maxDocument, BitSet emptyWindows) { this.emptyWindows = emptyWindows; this.values = values;
+        WindowIterator(SortedNumericDocValues values, int maxDocument, BitSet emptyWindows) {
+            this.emptyWindows = emptyWindows;
+            this.values = values;
             this.maxDocument = maxDocument;
         }
 
@@ -172,13 +175,14 @@ private int windowStart;
         }
 
         private void loadWindow(int window) throws IOException {
-windowStart = Math.min(maxDocument, window * WINDOW_SIZE);
-windowEnd = Math.min(maxDocument, windowStart + WINDOW_SIZE);
-windowMatches.clear();
-matchRanges(windowStart, windowEnd, windowMatches, windowStart);
-emptyWindows.set(window, windowMatches.scanIsEmpty()); }
+            windowStart = Math.min(maxDocument, window * WINDOW_SIZE);
+            windowEnd = Math.min(maxDocument, windowStart + WINDOW_SIZE);
+            windowMatches.clear();
+            matchRanges(windowStart, windowEnd, windowMatches, windowStart);
+            emptyWindows.set(window, windowMatches.scanIsEmpty());
+        }
 
-/** A {@link ColumnCursor} can match the same documents again. */
+        /** A {@link ColumnCursor} can match the same documents again. */
         private void matchRanges(int start, int end, FixedBitSet matches, int offset) throws IOException {
             for (int index = 0; index < lowerBounds.length; index++) {
                 values.rangeIntoBitSet(start, end, lowerBounds[index], upperBounds[index], matches, offset);

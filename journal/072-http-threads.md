@@ -1,6 +1,6 @@
 # Threads for HTTP
 
-HTTP has one I/O thread per four cores, which served 17 to 36% more gets than one per core on an overloaded machine; the goal of 110,000 gets/s was not reached.
+One HTTP I/O thread per four cores served 17 to 36% more gets than one per core on an overloaded machine; [271](271-get-variance.md) later chose one per two cores.
 
 ## Problem
 

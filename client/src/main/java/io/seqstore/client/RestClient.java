@@ -59,7 +59,7 @@ public final class RestClient implements AutoCloseable {
     private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
     /** One loop sends and checks about 50,000 gets per second. */
     private static final EventLoopGroup EVENT_LOOPS = new MultiThreadIoEventLoopGroup(
-            Math.clamp(PROCESSOR_COUNT / 2, Math.min(PROCESSOR_COUNT, 3), 8),
+            Math.clamp(PROCESSOR_COUNT / 2, Math.min(PROCESSOR_COUNT, 4), 8),
             new DefaultThreadFactory("client-io", true),
             NioIoHandler.newFactory());
 

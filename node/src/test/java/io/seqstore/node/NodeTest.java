@@ -180,7 +180,7 @@ class NodeTest {
 
         assertThat(executeBulk(node, bulk).getFailure(2).getStatus()).isEqualTo(404);
         assertThat(node.getGetService()
-                        .getDocument(index, "key", null, null)
+                        .getDocument(index, "key", null, null, Runnable::run)
                         .join()
                         .orElseThrow())
                 .extracting(Document::version, Document::routing)
@@ -291,7 +291,7 @@ class NodeTest {
     private static void assertSourceOnEveryCopy(IndexMetadata index, String id, String expectedSource) {
         for (Node holder : cluster.getNodes()) {
             Optional<Document> document = node.getGetService()
-                    .getDocument(index, id, null, "_only_nodes:" + holder.getName())
+                    .getDocument(index, id, null, "_only_nodes:" + holder.getName(), Runnable::run)
                     .join();
             assertThat(document.map(found -> new String(found.source(), UTF_8))).hasValue(expectedSource);
         }

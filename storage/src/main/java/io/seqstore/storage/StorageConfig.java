@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param walBytes a copy is flushed once its oldest unflushed record is this far from the end of the log
  * @param walSalt an unpredictable value for a new log
  * @param heapBytes the node's budget for stable batches and id entries that are not in files yet
+ * @param cacheBytes the node's budget for documents that were read by id
  * @param segmentWriteBytes a copy's stable batches are written to its segment once they take this much heap
  * @param minCompactionOperationCount the fewest droppable operations that start the compaction of a small copy
  * @param requiresDerivedData whether a copy is compacted only while its {@link DerivedData} is attached
@@ -18,6 +19,7 @@ public record StorageConfig(
         long walBytes,
         int walSalt,
         long heapBytes,
+        long cacheBytes,
         int segmentWriteBytes,
         int segmentBytes,
         long minCompactionOperationCount,
@@ -37,6 +39,7 @@ public record StorageConfig(
                 walBytes != 0 ? walBytes : Math.clamp(maxHeapBytes / 2, 64 * MEBIBYTE, 256 * MEBIBYTE),
                 new SecureRandom().nextInt(),
                 Math.min(maxHeapBytes / 16, 256L * MEBIBYTE),
+                maxHeapBytes / 32,
                 MEBIBYTE / 4,
                 256 * MEBIBYTE,
                 100_000,
@@ -49,7 +52,17 @@ public record StorageConfig(
     /** Returns deterministic sizes at which a few operations cause file rolls, flushes, merges and compactions. */
     public static StorageConfig ofTiny() {
         return new StorageConfig(
-                8192, 0x5A17, 16_384, 4096, 2048, 4, false, Duration.ZERO, Duration.ofMillis(100), 64L * MEBIBYTE);
+                8192,
+                0x5A17,
+                16_384,
+                8192,
+                4096,
+                2048,
+                4,
+                false,
+                Duration.ZERO,
+                Duration.ofMillis(100),
+                64L * MEBIBYTE);
     }
 
     long getWalFileBytes() {

@@ -36,6 +36,6 @@ final class StorageContext {
     StorageContext(StorageConfig config, WriteAheadLog wal) {
         this.config = config;
         this.wal = wal;
-        operationCache = new OperationCache(config.heapBytes() / 2);
+        operationCache = new OperationCache(config.cacheBytes());
     }
 }

@@ -3,6 +3,7 @@ package io.seqstore.transport;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategy;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.IntSupplier;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,9 +40,21 @@ public final class BusyPolling {
     }
 
     public IoHandlerFactory createIoHandlerFactory() {
-        SelectStrategy strategy = (selectNow, hasTasks) ->
-                hasTasks || isPolling(System.nanoTime()) ? selectNow.get() : SelectStrategy.SELECT;
+        SelectStrategy strategy = (selectNow, hasTasks) -> hasTasks ? selectNow.get() : selectWithoutTasks(selectNow);
         return NioIoHandler.newFactory(SelectorProvider.provider(), () -> strategy);
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // The yield affects only latency.
+    private int selectWithoutTasks(IntSupplier selectNow) throws Exception {
+        if (!isPolling(System.nanoTime())) {
+            return SelectStrategy.SELECT;
+        }
+        int readyCount = selectNow.get();
+        if (readyCount == 0) {
+            // A thread that wakes on this core, such as a disk reader, would otherwise wait for a whole time slice.
+            Thread.yield();
+        }
+        return readyCount;
     }
 
     boolean isPolling(long nowNanos) {

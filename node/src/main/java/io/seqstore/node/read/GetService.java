@@ -19,6 +19,7 @@ import io.seqstore.transport.Lane;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ public final class GetService implements AutoCloseable {
         router = new ReadRouter(peers);
         peers.registerHandler(
                 MessageTypes.GET,
-                request -> getLocalDocument(request.readShardId(), request.readString())
+                request -> getLocalDocument(request.readShardId(), request.readString(), Runnable::run)
                         .thenApply(document -> {
                             WireWriter response = new WireWriter();
                             document.ifPresent(found -> found.writeTo(response));
@@ -48,15 +49,19 @@ public final class GetService implements AutoCloseable {
                         }));
     }
 
-    /** The future completes on an I/O thread. Throws a status 400 error for an unsupported {@code preference}. */
+    /**
+     * The future completes on an I/O thread. Throws a status 400 error for an unsupported {@code preference}.
+     *
+     * @param executor continues a local get after its barrier, because work on the shard's thread delays other barriers
+     */
     public CompletableFuture<Optional<Document>> getDocument(
-            IndexMetadata index, String id, @Nullable String routing, @Nullable String preference) {
+            IndexMetadata index, String id, @Nullable String routing, @Nullable String preference, Executor executor) {
         ShardId shardId = new ShardId(index.indexId(), ShardRouting.getShardNumber(id, routing, index.getShardCount()));
         return router.routeRead(
                 shardId,
                 preference,
                 nodeName -> nodeName.equals(peers.getLocalNodeName())
-                        ? getLocalDocument(shardId, id)
+                        ? getLocalDocument(shardId, id, executor)
                         : getRemoteDocument(nodeName, shardId, id));
     }
 
@@ -81,12 +86,14 @@ public final class GetService implements AutoCloseable {
                         response.hasRemaining() ? Optional.of(Document.readFrom(response)) : Optional.empty());
     }
 
-    private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id) {
+    private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id, Executor executor) {
         return loops.getLoop(shardId)
                 .<Optional<DocumentVersion>>callHost((host, callback) -> host.getVersion(shardId, id, callback))
-                .thenCompose(version -> version.isEmpty()
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : loadDocument(copies.getCopy(shardId).store(), id, version.get()));
+                .thenComposeAsync(
+                        version -> version.isEmpty()
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : loadDocument(copies.getCopy(shardId).store(), id, version.get()),
+                        executor);
     }
 
     /** Disk reads and decompression leave the shard's thread, so that they delay no write or barrier. */

@@ -6,8 +6,10 @@ import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -15,18 +17,23 @@ import java.util.function.Function;
 
 /**
  * The reads of one copy. Each passes a barrier that began after it, selects what to return, and waits until the global
- * checkpoint covers that. One barrier is in flight at a time, and all reads that arrive meanwhile share the next.
+ * checkpoint covers that. The reads of one flush share a barrier, and a few barriers may be in flight.
  */
 public final class ReadQueue {
+    /** Reads that arrive while this many barriers are in flight share the next. */
+    public static final int MAX_BARRIERS_IN_FLIGHT = 4;
+
     private final HostContext host;
     private final ShardId shardId;
     private final CopyLog log;
     private final List<Read<?>> awaitingNextBarrier = new ArrayList<>();
-    private final List<Read<?>> awaitingBarrier = new ArrayList<>();
+    private final Deque<Barrier> barriersInFlight = new ArrayDeque<>(MAX_BARRIERS_IN_FLIGHT);
     private final PriorityQueue<Selection<?>> awaitingCheckpoint =
             new PriorityQueue<>(1, Comparator.comparingLong(Selection::seqNo));
     private final ResendTimer resendTimer = new ResendTimer();
-    private long barrierId;
+
+    /** Ids increase, so a barrier also began after the reads of every barrier with a lower id. */
+    private record Barrier(long id, List<Read<?>> reads) {}
 
     private interface Selector<T> {
         Selection<T> selectResult(Read<T> read, long highestAcknowledgedSeqNo);
@@ -71,30 +78,37 @@ public final class ReadQueue {
         addRead(callback, (read, acknowledgedSeqNo) -> new Selection<>(read, acknowledgedSeqNo, acknowledgedSeqNo));
     }
 
-    /** Starts a barrier for the waiting reads unless one is in flight, and returns whether it did. */
+    /** Starts a barrier for the waiting reads unless too many are in flight, and returns whether it did. */
     public boolean startBarrier(Role role) {
-        if (!awaitingBarrier.isEmpty() || awaitingNextBarrier.isEmpty()) {
+        if (awaitingNextBarrier.isEmpty() || barriersInFlight.size() >= MAX_BARRIERS_IN_FLIGHT) {
             return false;
         }
-        awaitingBarrier.addAll(awaitingNextBarrier);
+        long barrierId = host.allocateBarrierId();
+        barriersInFlight.add(new Barrier(barrierId, new ArrayList<>(awaitingNextBarrier)));
         awaitingNextBarrier.clear();
-        barrierId = host.allocateBarrierId();
         resendTimer.restart(host.getNowMillis());
         role.requestBarrier(barrierId);
         return true;
     }
 
     public void onBarrierPassed(long passedBarrierId, long highestAcknowledgedSeqNo) {
-        while (passedBarrierId == barrierId && !awaitingBarrier.isEmpty()) {
-            // The read stays in exactly one queue if the selection throws.
-            awaitingCheckpoint.add(awaitingBarrier.getLast().selectResult(highestAcknowledgedSeqNo));
-            awaitingBarrier.removeLast();
+        while (!barriersInFlight.isEmpty() && barriersInFlight.getFirst().id() <= passedBarrierId) {
+            List<Read<?>> reads = barriersInFlight.getFirst().reads();
+            while (!reads.isEmpty()) {
+                // The read stays in exactly one queue if the selection throws.
+                awaitingCheckpoint.add(reads.getLast().selectResult(highestAcknowledgedSeqNo));
+                reads.removeLast();
+            }
+            barriersInFlight.removeFirst();
         }
     }
 
     public void onBarrierDenied(long deniedBarrierId) {
-        if (deniedBarrierId == barrierId) {
-            awaitingBarrier.removeIf(read -> failIfDue(read, Long.MAX_VALUE, "the copy is not in sync"));
+        while (!barriersInFlight.isEmpty() && barriersInFlight.getFirst().id() <= deniedBarrierId) {
+            barriersInFlight
+                    .removeFirst()
+                    .reads()
+                    .forEach(read -> failIfDue(read, Long.MAX_VALUE, "the copy is not in sync"));
         }
     }
 
@@ -106,16 +120,16 @@ public final class ReadQueue {
 
     /** Starts every read again after a term change, which may roll back the versions that they selected. */
     public void restartReads() {
-        awaitingNextBarrier.addAll(awaitingBarrier);
-        awaitingBarrier.clear();
+        barriersInFlight.forEach(barrier -> awaitingNextBarrier.addAll(barrier.reads()));
+        barriersInFlight.clear();
         awaitingCheckpoint.forEach(selection -> awaitingNextBarrier.add(selection.read()));
         awaitingCheckpoint.clear();
     }
 
     public void tick(Role role) {
         failReadsDueBy(host.getNowMillis(), "no confirmation from the primary within " + Timeouts.READ_MILLIS + " ms");
-        if (!awaitingBarrier.isEmpty() && resendTimer.tryFire(host.getNowMillis())) {
-            role.requestBarrier(barrierId);
+        if (!barriersInFlight.isEmpty() && resendTimer.tryFire(host.getNowMillis())) {
+            role.requestBarrier(barriersInFlight.getLast().id());
         }
     }
 
@@ -124,7 +138,7 @@ public final class ReadQueue {
     }
 
     public boolean isEmpty() {
-        return awaitingNextBarrier.isEmpty() && awaitingBarrier.isEmpty() && awaitingCheckpoint.isEmpty();
+        return awaitingNextBarrier.isEmpty() && barriersInFlight.isEmpty() && awaitingCheckpoint.isEmpty();
     }
 
     private <T> void addRead(Callback<T> callback, Selector<T> selector) {
@@ -134,7 +148,8 @@ public final class ReadQueue {
     private void failReadsDueBy(long millis, String reason) {
         if (!isEmpty()) {
             awaitingNextBarrier.removeIf(read -> failIfDue(read, millis, reason));
-            awaitingBarrier.removeIf(read -> failIfDue(read, millis, reason));
+            barriersInFlight.forEach(barrier -> barrier.reads().removeIf(read -> failIfDue(read, millis, reason)));
+            barriersInFlight.removeIf(barrier -> barrier.reads().isEmpty());
             awaitingCheckpoint.removeIf(selection -> failIfDue(selection.read(), millis, reason));
         }
     }

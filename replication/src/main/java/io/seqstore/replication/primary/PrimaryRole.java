@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.ReadQueue;
 import io.seqstore.replication.copy.Role;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.CopyLog;
@@ -14,8 +15,8 @@ import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.range.RangeSet;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,8 +37,8 @@ public final class PrimaryRole implements Role {
     private final TermConfirmation confirmation;
     private final WritePipeline writes;
 
-    /** The latest barrier of each reading node, this one included. */
-    private final Map<String, PendingBarrier> barriersByNode = new LinkedHashMap<>();
+    /** The latest barriers of each reading node, this one included, in order of arrival. */
+    private final List<PendingBarrier> barriers = new ArrayList<>();
 
     private Stage stage = Stage.PERSISTING_TERM;
     private long lastWriteMillis;
@@ -122,7 +123,7 @@ public final class PrimaryRole implements Role {
             if (!writes.isIdle()) {
                 writes.completeWrites();
             }
-            barriersByNode.values().removeIf(this::tryAnswerBarrier);
+            barriers.removeIf(this::tryAnswerBarrier);
         }
         inSyncManager.flush();
     }
@@ -190,10 +191,21 @@ public final class PrimaryRole implements Role {
     }
 
     private void addBarrier(String nodeName, long incarnation, long sessionId, long barrierId) {
-        PendingBarrier pending = barriersByNode.get(nodeName);
-        boolean repeated = pending != null && pending.incarnation() == incarnation && pending.barrierId() == barrierId;
-        long round = pending != null && repeated ? pending.round() : confirmation.getNextRound();
-        barriersByNode.put(nodeName, new PendingBarrier(nodeName, incarnation, sessionId, barrierId, round));
+        long round = confirmation.getNextRound();
+        int keptCount = 0;
+        for (int index = barriers.size() - 1; index >= 0; index--) {
+            PendingBarrier pending = barriers.get(index);
+            if (!pending.nodeName().equals(nodeName)) {
+                continue;
+            }
+            boolean repeated = pending.incarnation() == incarnation && pending.barrierId() == barrierId;
+            round = repeated ? pending.round() : round;
+            boolean superseded = repeated || pending.incarnation() != incarnation || pending.sessionId() != sessionId;
+            if (superseded || ++keptCount >= ReadQueue.MAX_BARRIERS_IN_FLIGHT) {
+                barriers.remove(index);
+            }
+        }
+        barriers.add(new PendingBarrier(nodeName, incarnation, sessionId, barrierId, round));
     }
 
     /** Returns whether the barrier is finished. A replica that gets no answer asks again. */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Reads by id: {@code _doc}, {@code _source} and {@code _mget}. */
@@ -89,7 +90,8 @@ public final class GetEndpoints {
                 request.getRequiredParameter("id"),
                 WriteHeader.parseRouting(request.getParameter("routing")),
                 parseSourceParameters(request));
-        return fetchMetadata(lookup.indexName).thenCompose(metadata -> executeLookup(request, metadata, lookup));
+        return fetchMetadata(lookup.indexName)
+                .thenCompose(metadata -> executeLookup(request, metadata, lookup, request.getEventLoop()));
     }
 
     /** Only current metadata can tell that an index does not exist, or which index an alias names. */
@@ -100,11 +102,12 @@ public final class GetEndpoints {
                 : metadataAccess.fetchConfirmedMetadata();
     }
 
-    private CompletableFuture<Result> executeLookup(RestRequest request, ClusterMetadata metadata, Lookup lookup) {
+    private CompletableFuture<Result> executeLookup(
+            RestRequest request, ClusterMetadata metadata, Lookup lookup, Executor executor) {
         IndexMetadata index = new IndexResolver(metadata, IndexOptions.DEFAULT, request::isIndexAllowed)
                 .resolveSingleIndex(lookup.indexName);
         return getService
-                .getDocument(index, lookup.id, lookup.routing, request.getParameter("preference"))
+                .getDocument(index, lookup.id, lookup.routing, request.getParameter("preference"), executor)
                 .thenApply(document -> {
                     Result result = new Result(lookup, index.name(), document);
                     request.getBody().reserveMemory(COPIES_PER_RESULT * result.estimateJsonBytes());
@@ -123,7 +126,7 @@ public final class GetEndpoints {
                 Lookup lookup = lookups.get(i + pendingResults.size());
                 pendingResults.add(metadataByName
                         .computeIfAbsent(lookup.indexName, this::fetchMetadata)
-                        .thenCompose(metadata -> executeLookup(request, metadata, lookup)));
+                        .thenCompose(metadata -> executeLookup(request, metadata, lookup, Runnable::run)));
             }
             output.appendRaw(i == 0 ? "" : ",");
             try {

@@ -164,7 +164,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void processMessage(ChannelHandlerContext context, HttpObject message) {
         if (message instanceof HttpRequest head) {
-            exchange = new HttpExchange(services, head);
+            exchange = new HttpExchange(services, head, context.executor());
         }
         HttpExchange current = exchange;
         if (current == null) {

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one request through routing, authentication, decompression and its handler, and encodes its response. */
@@ -44,13 +45,15 @@ final class HttpExchange {
     private RequestResources resources;
     private @Nullable Route route;
 
-    HttpExchange(HttpServices services, HttpRequest head) {
+    HttpExchange(HttpServices services, HttpRequest head, Executor eventLoop) {
         this.services = services;
         this.head = head;
         resources = services.readResources();
         contentLengthBytes = head.decoderResult().isSuccess() ? HttpUtil.getContentLength(head, 0L) : 0;
         request = new RestRequest(
-                head, new RequestBody(resources.budget(), services.limits().maxContentBytes(), contentLengthBytes));
+                head,
+                new RequestBody(resources.budget(), services.limits().maxContentBytes(), contentLengthBytes),
+                eventLoop);
         isKeepAlive = HttpUtil.isKeepAlive(head);
         isContinueExpected = HttpUtil.is100ContinueExpected(head);
     }

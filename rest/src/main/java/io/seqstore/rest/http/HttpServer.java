@@ -40,9 +40,9 @@ public final class HttpServer implements AutoCloseable {
      */
     public HttpServer(InetSocketAddress address, int processorCount, @Nullable SslContext tls, HttpServices services)
             throws IOException {
-        // A busy thread needs no wake-up, so few threads serve small requests faster. See journal/072-http-threads.md.
+        // More threads would need more wake-ups, and fewer are saturated by gets. See journal/271-get-variance.md.
         eventLoops = new MultiThreadIoEventLoopGroup(
-                Math.ceilDiv(processorCount, 4),
+                Math.max(1, processorCount / 2),
                 new DefaultThreadFactory("http-io", true),
                 services.busyPolling().createIoHandlerFactory());
         connections = new DefaultChannelGroup(eventLoops.next(), true);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class RestRequest {
 
     private final HttpRequest head;
     private final RequestBody body;
+    private final Executor eventLoop;
     private final String path;
     private final Map<String, String> parameters = new HashMap<>();
     private final CompletableFuture<Boolean> disconnect = new CompletableFuture<>();
@@ -38,11 +40,17 @@ public final class RestRequest {
     private Privilege privilege = Privilege.ADMIN;
     private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
 
-    RestRequest(HttpRequest head, RequestBody body) {
+    RestRequest(HttpRequest head, RequestBody body, Executor eventLoop) {
+        this.eventLoop = eventLoop;
         this.head = head;
         this.body = body;
         int queryIndex = head.uri().indexOf('?');
         path = queryIndex < 0 ? head.uri() : head.uri().substring(0, queryIndex);
+    }
+
+    /** Returns the thread that writes this request's response. Its tasks must not block. */
+    public Executor getEventLoop() {
+        return eventLoop;
     }
 
     public String getMethod() {

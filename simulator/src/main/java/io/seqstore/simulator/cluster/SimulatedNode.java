@@ -268,6 +268,7 @@ public final class SimulatedNode {
                 tiny.walBytes(),
                 ++startCount,
                 tiny.heapBytes(),
+                tiny.cacheBytes(),
                 tiny.segmentWriteBytes(),
                 tiny.segmentBytes(),
                 tiny.minCompactionOperationCount(),

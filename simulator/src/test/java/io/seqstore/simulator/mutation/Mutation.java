@@ -118,7 +118,7 @@ enum Mutation {
             "&& peer.retainedSeqNo >= compactableSeqNo",
             "",
             "RetentionScenarioTest#copyIsAdmittedOnlyAfterItsCheckpointIsPersisted"),
-    COUNT_EARLIER_BARRIER_ANSWER("copy/ReadQueue", "passedBarrierId == barrierId &&", ""),
+    COUNT_EARLIER_BARRIER_ANSWER("copy/ReadQueue", "&& barriersInFlight.getFirst().id() <= passedBarrierId", ""),
     ADMIT_FILE_COPY_WITHOUT_LOG_RECORD(
             "log/CopyLog", "persistedTerm = -1;", "", "RetentionScenarioTest#imageFromBeforeAFileCopyIsNotPromoted"),
     OVERLAP_FILE_COPIES(

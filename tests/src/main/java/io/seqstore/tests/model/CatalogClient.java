@@ -55,8 +55,7 @@ public final class CatalogClient {
         long next = generation + 1;
         String path = "/" + formatIndex(next);
         boolean answered = switch (nextStep) {
-            case CREATE_INDEX -> sendChange(client, "PUT", path, """
-                        {"settings":{"index.number_of_replicas":1}}""", "resource_already_exists_exception");
+            case CREATE_INDEX -> sendChange(client, "PUT", path, formatSettings(), "resource_already_exists_exception");
             case WRITE_DOCUMENT ->
                 recorder.classifyResponse(recorder.sendRequest(
                                 client, "PUT", path + "/_doc/1?refresh=true", "{\"generation\":" + next + "}"))
@@ -131,6 +130,12 @@ public final class CatalogClient {
 
     private static List<Long> parseGenerations(JsonNode response) {
         return response.findValues("generation").stream().map(JsonNode::asLong).toList();
+    }
+
+    /** With at most two copies, a partition often leaves all of them without a controller. */
+    private String formatSettings() {
+        return "{\"settings\":{\"index.number_of_replicas\":"
+                + Math.min(1, recorder.getHeader().replicaCount()) + "}}";
     }
 
     private String formatIndex(long number) {

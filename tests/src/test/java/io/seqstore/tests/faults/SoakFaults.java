@@ -80,7 +80,7 @@ final class SoakFaults {
             injectProcessFault(random.nextBoolean() ? generateCrash() : new Fault.None(), node);
             scenario.launchNodes(node);
         } else {
-            switch (random.nextInt(20)) {
+            switch (random.nextInt(22)) {
                 case 0 -> scenario.killNodes(node);
                 case 1 -> scenario.rebootHosts(node);
                 case 2 -> scenario.stopNode(node);
@@ -89,6 +89,7 @@ final class SoakFaults {
                 case 6, 7, 8 -> requestMove(node);
                 case 9, 10 -> injectProcessFault(generateCrash(), node);
                 case 11, 12, 13 -> injectProcessFault(generateIoFault(), node);
+                case 14, 15 -> injectCorrelatedFault(random.nextBoolean() ? generateCrash() : generateIoFault());
                 default -> injectNetworkFault(node, selectRandom(List.of(getNodesExcept(node))));
             }
         }
@@ -104,6 +105,13 @@ final class SoakFaults {
     private void injectProcessFault(Fault fault, String node) throws IOException {
         unstableNodes.add(node);
         scenario.injectFault(fault, node);
+    }
+
+    /** If the fault damages a file, no peer has an intact one that would hide the damage. */
+    private void injectCorrelatedFault(Fault fault) throws IOException {
+        for (String node : getNodesExcept(pausedNodes.toArray(String[]::new))) {
+            injectProcessFault(fault, node);
+        }
     }
 
     private Fault generateCrash() {

@@ -49,6 +49,9 @@ The first four-core run before the change had half the peak rate of the others. 
 11 s for the host. What remains is the kernel's 25 to 90 ms, two or three Raft commits on a busy disk, and up to 70 ms in which the
 queued bulks drain.
 
+In one idle cluster, resident memory was 169 to 191 MiB before the warm-up and 199 to 202 MiB 24 s later; the warm-up's share of
+that was not isolated.
+
 ## Reconnecting to a down controller
 
 The leader reconnected every 50 ms, and every node for each poll and each heartbeat. Now the leader waits 200 ms, and after 10 s a

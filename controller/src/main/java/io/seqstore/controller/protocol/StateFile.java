@@ -32,10 +32,6 @@ public final class StateFile {
         }
     }
 
-    public static void syncDirectory(Path directory) throws IOException {
-        DISK.syncDirectory(directory);
-    }
-
     /** See {@link FileFormat#readFile}. */
     public static WireReader readFile(Path path) throws IOException {
         return FileFormat.CLUSTER_STATE.readFile(DISK, path);

@@ -7,17 +7,12 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.MessageTypes;
-import io.seqstore.controller.protocol.StateFile;
 import io.seqstore.controller.state.Command;
-import io.seqstore.storage.io.UnsupportedFormatException;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,7 +21,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,9 +34,6 @@ public final class RaftNode implements AutoCloseable {
     private static final long TICK_MILLIS = 100;
     private static final int TICKS_PER_REOPEN = 10;
     private static final int TICKS_PER_WARNING = 100;
-
-    /** More than Ratis writes while it opens a directory. */
-    private static final int PROBE_BYTES = 256 << 10;
 
     /** Called on Ratis threads. */
     public interface Listener {
@@ -70,6 +61,7 @@ public final class RaftNode implements AutoCloseable {
     private final Transport transport;
     private final Listener listener;
     private final DirectoryFingerprint fingerprint;
+    private final DirectoryOpener opener;
     private final MetadataRecovery recovery;
     private volatile @Nullable RaftMember member;
 
@@ -80,6 +72,7 @@ public final class RaftNode implements AutoCloseable {
         this.transport = transport;
         this.listener = listener;
         fingerprint = new DirectoryFingerprint(options.getRaftDirectory());
+        opener = new DirectoryOpener(options, fingerprint, this::createMember);
         recovery = new MetadataRecovery(options, transport, unmatchedWitnesses);
     }
 
@@ -214,7 +207,7 @@ public final class RaftNode implements AutoCloseable {
         RaftMember current = member;
         try {
             if (current == null && tickCount++ % TICKS_PER_REOPEN == 0) {
-                current = openMember();
+                current = opener.openMember(!started.isDone());
                 member = current;
                 tickCount = 0;
                 started.complete(null);
@@ -285,94 +278,14 @@ public final class RaftNode implements AutoCloseable {
         }
     }
 
-    /** Falls back to the readable prefix of the log, then to an empty directory. Both count as a replaced directory. */
-    private RaftMember openMember() throws IOException {
-        try {
-            return openIntactMember();
-        } catch (IOException | RuntimeException e) {
-            requireCorruption(e);
-        }
-        try {
-            // The disk may have been full during the first attempt.
-            return openIntactMember();
-        } catch (IOException | RuntimeException e) {
-            requireCorruption(e);
-            LOG.warn(
-                    "cannot read controller directory [{}], truncating its log: {}",
-                    options.getRaftDirectory(),
-                    e.toString());
-            fingerprint.invalidateFingerprint();
-            if (!started.isDone()) {
-                copyDirectory(createCorruptPath());
-            }
-        }
-        try {
-            return createMember(true);
-        } catch (IOException | RuntimeException e) {
-            if (options.initialVoters().size() == 1) {
-                throw e;
-            }
-            requireCorruption(e);
-            Path corruptDirectory = createCorruptPath();
-            LOG.warn("moving the corrupt controller directory to [{}]: {}", corruptDirectory, e.toString());
-            Files.move(options.getRaftDirectory(), corruptDirectory);
-            return createMember(false);
-        }
-    }
-
-    private RaftMember openIntactMember() throws IOException {
-        TornLogTail.truncateTornEntry(RaftMember.getLogDirectory(options));
-        return createMember(false);
-    }
-
-    /** Throws if a newer format or a disk that refuses writes can explain {@code failure}, so that nothing is discarded. */
-    private void requireCorruption(Exception failure) throws IOException {
-        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-            if (cause instanceof UnsupportedFormatException unsupported) {
-                throw unsupported;
-            }
-        }
-        Path probePath = options.dataDirectory().resolve("controller.probe");
-        StateFile.writeFile(probePath, writer -> writer.writeByteArray(new byte[PROBE_BYTES]));
-        Files.delete(probePath);
-    }
-
-    private Path createCorruptPath() {
-        return Path.of(options.getRaftDirectory() + ".corrupt-" + UUID.randomUUID());
-    }
-
-    private void copyDirectory(Path target) throws IOException {
-        try (Stream<Path> paths = Files.walk(options.getRaftDirectory())) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(options.getRaftDirectory().relativize(path)));
-            }
-        }
-    }
-
     private RaftMember createMember(boolean truncateCorruptLog) throws IOException {
-        RaftMember created = new RaftMember(
+        return new RaftMember(
                 options,
                 transport,
                 TransportRpc.Sender.of(transport),
                 listener,
                 () -> getAcceptedLoss() == null ? unmatchedWitnesses.getMaxRaftIndex() : -1,
                 options.createProperties(electionBackoff.getMultiplier(), truncateCorruptLog));
-        long logTerm = created.getLastEntry().getTerm();
-        if (created.getInfo().getCurrentTerm() < logTerm) {
-            // The term file was corrupt, or could not be written.
-            created.close();
-            new RatisMetadataFiles(RaftMember.getLogDirectory(options)).writeTerm(logTerm);
-            return createMember(truncateCorruptLog);
-        } else if (!created.isLogBehindSnapshot()) {
-            return created;
-        }
-        created.close();
-        try (var segments = Files.newDirectoryStream(RaftMember.getLogDirectory(options), "log_*")) {
-            for (Path segment : segments) {
-                Files.delete(segment);
-            }
-        }
-        return createMember(truncateCorruptLog);
     }
 
     private void closeMember() {

@@ -6,7 +6,7 @@ A model that wrote none of the code read storage, snapshots, the CLI and the adm
 
 | Defect | Cause | Fix | Test |
 |---|---|---|---|
-| A salvage of a last copy lacked the acknowledged writes that were only in the WAL. | If `wal/control` was damaged, the start deleted the whole log. If the log ended before a manifest's position, the start released all its files. Both dated from when a corrupt copy could only be rebuilt from a peer. | `control` is rebuilt from the log files, whose frame headers reveal the salt. A short log keeps its files as retained. Every copy is still marked corrupt. | `CopySalvageTest.startKeepsLog*` |
+| A salvage of a last copy lacked the acknowledged writes that were only in the WAL. | If `wal/control` was damaged, the start deleted the whole log. If the log ended before a manifest's position, the start released all its files. | `control` is rebuilt from the log files, whose frame headers reveal the salt. A short log keeps its files as retained. Every copy is still marked corrupt. | `CopySalvageTest.startKeepsLog*` |
 | After a whole cluster returned to an old machine image, its next snapshot reported `SUCCESS`, and restored the lost writes in place of new ones. | The cluster, index and history ids were unchanged, so the snapshot extended the old increments, although their sequence numbers had been assigned again. A clone that shares the repository has the same effect. | An increment records the request id of its last operation, and is reused only if the copy's history ends with that operation there. | `SnapshotIT.clusterFromAnOldImage*` |
 | With two of three nodes killed, `seqstore status` printed `green: 6 of 6 copies in sync` and exited 0. | The overview used the node's own metadata, which cannot change without a quorum. | It confirms the metadata, as `_cluster/health` does. `status --watch` waits through a 503 or a refused connection, because the restart procedure points it at a restarting node. | `StatusCommandIT` |
 
@@ -25,8 +25,10 @@ whole shard for each increment.
 
 Raft log entries had no version, and now have one. Each other file type has its own version instead of sharing a constant.
 With the version raised and the checksum corrected in `control`, `manifest`, `node.name`, `node.incarnation`,
-`cluster.witness` or the Raft snapshots, a single node stopped with the file's name and kept its copy. The JSON of a snapshot
-takes its keys from Java record names, so a stored repository now guards against a rename.
+`cluster.witness` or the Raft snapshots, a single node stopped with the file's name and kept its copy. The controller, however,
+first handled the Raft snapshot as corruption, which with several voters sets the directory aside. An unknown version now has its
+own exception, which stops the start. The JSON of a backup takes its keys from Java record names, so a stored repository
+now guards against a rename.
 
 ## Structure
 

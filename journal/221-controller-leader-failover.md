@@ -47,7 +47,7 @@ A quiet 32-core machine ran two clusters at once on one disk, before and after t
 
 The first four-core run before the change had half the peak rate of the others. In the last run after it, the virtual CPUs waited
 11 s for the host. What remains is the kernel's 25 to 90 ms, two or three Raft commits on a busy disk, and up to 70 ms in which the
-queued bulks drain.
+queued bulks drain. Two later four-core runs on the busy machine stalled for 359 and 292 ms.
 
 In one idle cluster, resident memory was 169 to 191 MiB before the warm-up and 199 to 202 MiB 24 s later; the warm-up's share of
 that was not isolated.

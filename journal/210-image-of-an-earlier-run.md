@@ -36,5 +36,7 @@ Sixteen virtual machines with 8 cores; 375,000 seeds took 341 to 563 s on one.
 |---|---|---|
 | 6,000,000 from 200,000,000 | fed42ea | The three failures above |
 | 1,875,000 from 210,000,000 | The first version of this fix and of [211](211-history-conflicts-and-forced-promotion.md) | 6 failures, from one mistake in each |
+| 150,000 from 220,000,000 | 4711679, on one local machine | All passed |
+| 100,000 from 230,000,000 | 51dc38b, likewise | All passed |
 
-All nine seeds pass at ee3c464. Both mistakes had passed the scenario tests.
+All nine failing seeds passed after the corrections. Both mistakes had passed the scenario tests.

@@ -39,6 +39,11 @@ Each shard parsed the values by its own type of the field, so shards could disag
 | The marker after a round trip through a double, as in JavaScript | Overflowed, and the search restarted. | Compared as a double. |
 | A `long` that equals the marker | Sorted apart from absent values, but written alike. | They tie. |
 | A number for a keyword; nanoseconds in a string | The search restarted, or ended. | 400. |
+| `unmapped_type` differs from the field's type | Shards disagreed on the marker of an absent value. | A shard without the field writes the 64-bit marker for `boolean`, which all types accept. A marker on which the two types disagree gets a 400. |
+| `float` and `double` indices | `0.1` named two positions. | Shards report their precision, and the coordinator repeats the search with floats written as doubles. |
+
+Two options for the last case were rejected without being built. A 400 would refuse searches that were correct. Ordering floats by their shortest decimal
+would break clients that send a `_source` value to a `float` index.
 
 ## Other defects
 

@@ -2,6 +2,7 @@ package io.seqstore.node.search;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
@@ -110,6 +111,14 @@ public final class DistributedSearch implements AutoCloseable {
         }
         if (failures.isEmpty()) {
             result.queryResult.getFieldErrors().throwFirstError();
+        }
+        JsonNode widenedSort =
+                source.order().widenFloats(request.body().get("sort"), result.queryResult.getFieldErrors());
+        if (widenedSort != null && scrollKeepAlive == null) {
+            close();
+            failures.clear();
+            request.body().set("sort", widenedSort);
+            return executePage(task);
         }
         List<Hit> hits = result.queryResult.getHits();
         result.renderedHits = page.fetchHits(hits, source.from());

@@ -22,6 +22,10 @@ public final class FieldErrors {
         errorsByUse.remove(use);
     }
 
+    public boolean hasValidUse(String use) {
+        return validUses.contains(use);
+    }
+
     public void recordError(String use, StoreException error) {
         if (!validUses.contains(use)) {
             errorsByUse.putIfAbsent(use, error);

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The {@code sort} of every hit continues the search at the next hit, also if shards disagree on the type of the field. */
@@ -29,6 +30,7 @@ class SearchAfterIT {
         createIndex("booleans", null, "true", "false");
         createIndex("longs", "long", "1", "9223372036854775807", "-9223372036854775808");
         createIndex("doubles", "double", "1e300", "2e300", "-1e300", "0.0", "-0.0", "9223372036854775807");
+        createIndex("fractions", "double", "0.1", "0.100000001", "0.10000000149011612", "0.7", "0.69999999");
         createIndex("keywords", "keyword", "'1'", "'Infinity'");
         createIndex("millis", "date", "'2024-01-01'", "'2024-01-03'");
         createIndex("nanos", "date_nanos", "'2024-01-02'", "'2024-01-03T00:00:00.000000001Z'");
@@ -92,12 +94,38 @@ class SearchAfterIT {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"floats,absent", "booleans,absent", "floats,mixed", "longs,absent", "doubles", "millis,nanos"})
+            strings = {
+                "floats,absent",
+                "booleans,absent",
+                "floats,mixed",
+                "longs,absent",
+                "doubles",
+                "millis,nanos",
+                "floats,fractions",
+                "mixed,fractions"
+            })
     void continuesAfterEveryHit(String indices) {
         for (String options :
                 List.of("", "'order':'desc'", "'missing':'_first'", "'order':'desc','missing':'_first'")) {
             assertEveryHitContinues(indices, options);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"millis,boolean", "floats,boolean", "floats,long", "booleans,keyword", "longs,double", "floats,float"})
+    void continuesAlthoughUnmappedTypeDiffers(String index, String unmappedType) {
+        for (String order : List.of("asc", "desc")) {
+            assertEveryHitContinues(
+                    index + ",absent", "'order':'%s','unmapped_type':'%s'".formatted(order, unmappedType));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"floats,keyword,\"Infinity\"", "keywords,double,\"Infinity\"", "booleans,long,2147483647"})
+    void refusesMarkerThatUnmappedTypeContradicts(String index, String unmappedType, String value) {
+        assertThat(searchAfter(index + ",absent", "'unmapped_type':'" + unmappedType + "'", "[" + value + ",0]")
+                        .text())
+                .contains("set [unmapped_type]");
     }
 
     @Test

@@ -1,12 +1,16 @@
 package io.seqstore.search.query.sort;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
+import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.JsonFields;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The total order of a search's hits: by the sort keys, then by shard, then by document number. */
@@ -15,14 +19,7 @@ public record HitOrder(List<SortKey> keys) implements Comparator<Hit> {
 
     public static HitOrder parse(@Nullable JsonNode definition) {
         List<SortKey> keys = new ArrayList<>();
-        for (JsonNode element : JsonFields.toElements(definition)) {
-            if (element.isObject()) {
-                element.properties().forEach(entry -> keys.add(SortKey.parse(entry.getKey(), entry.getValue())));
-            } else {
-                keys.add(SortKey.parse(
-                        JsonFields.requireScalar("sort", element).asText(), Json.MAPPER.createObjectNode()));
-            }
-        }
+        visitKeys(definition, (name, options) -> keys.add(SortKey.parse(name, options)));
         if (keys.isEmpty()) {
             return parse(TextNode.valueOf(SortKey.SCORE));
         }
@@ -31,6 +28,47 @@ public record HitOrder(List<SortKey> keys) implements Comparator<Hit> {
                     "[sort] has [" + keys.size() + "] keys, which exceeds the limit of [" + MAX_KEY_COUNT + "]");
         }
         return new HitOrder(keys);
+    }
+
+    private static void visitKeys(@Nullable JsonNode definition, BiConsumer<String, ObjectNode> visitor) {
+        for (JsonNode element : JsonFields.toElements(definition)) {
+            if (element.isObject()) {
+                element.properties()
+                        .forEach(entry -> visitor.accept(
+                                entry.getKey(),
+                                entry.getValue() instanceof ObjectNode options
+                                        ? options
+                                        : Json.MAPPER.createObjectNode().set("order", entry.getValue())));
+            } else {
+                visitor.accept(JsonFields.requireScalar("sort", element).asText(), Json.MAPPER.createObjectNode());
+            }
+        }
+    }
+
+    /**
+     * A float and a double can have the same shortest decimal, which {@code search_after} cannot distinguish. Returns a copy
+     * of this order's {@code definition} in which keys with both types write floats as doubles, or null if no key changes.
+     */
+    public @Nullable JsonNode widenFloats(@Nullable JsonNode definition, FieldErrors fieldUses) {
+        List<String> fields = keys.stream()
+                .filter(key -> !key.widensFloats()
+                        && fieldUses.hasValidUse(key.getPrecisionUse(true))
+                        && fieldUses.hasValidUse(key.getPrecisionUse(false)))
+                .map(SortKey::field)
+                .toList();
+        if (fields.isEmpty()) {
+            return null;
+        }
+        ArrayNode widened = Json.MAPPER.createArrayNode();
+        visitKeys(
+                definition,
+                (name, options) -> widened.addObject()
+                        .set(
+                                name,
+                                fields.contains(name)
+                                        ? options.deepCopy().put(SortKey.WIDEN_FLOATS, "true")
+                                        : options));
+        return widened;
     }
 
     public boolean usesScores() {

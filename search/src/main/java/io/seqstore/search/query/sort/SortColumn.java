@@ -48,6 +48,9 @@ final class SortColumn {
             throw StoreException.ofIllegalArgument("sort [mode] of [" + key.mode() + "] requires a numeric field, but ["
                     + key.field() + "] is not one");
         }
+        if (format.source.isMapped() && type.isFloatingPoint()) {
+            context.getFieldErrors().recordValidUse(key.getPrecisionUse(format.source.hasFloatFractions()));
+        }
         if (format.source.isMapped() || key.allowsUnmapped()) {
             context.getFieldErrors().recordValidUse("sort by " + key.field());
         } else if (context.getView().getField(key.field()) == null) {

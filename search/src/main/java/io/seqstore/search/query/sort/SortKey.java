@@ -1,7 +1,6 @@
 package io.seqstore.search.query.sort;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.common.Json;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.query.FieldFormat;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingValue replaces an absent value; if null, such documents are first or last
  * @param mode selects one of a document's values: min, max, sum, avg or median
  * @param allowsUnmapped whether the search succeeds although no shard has the field
+ * @param widensFloats whether floats are written and parsed as doubles; see {@link HitOrder#widenFloats}
  */
 public record SortKey(
         String field,
@@ -26,15 +26,13 @@ public record SortKey(
         String mode,
         boolean allowsUnmapped,
         ValueType unmappedType,
-        @Nullable String datePattern) {
+        @Nullable String datePattern,
+        boolean widensFloats) {
+    static final String WIDEN_FLOATS = "_widen_floats";
     static final String SCORE = "_score";
 
     static SortKey parse(String name, JsonNode definition) {
-        JsonFields fields = new JsonFields(
-                "sort",
-                definition.isObject()
-                        ? definition
-                        : Json.MAPPER.createObjectNode().set("order", definition));
+        JsonFields fields = new JsonFields("sort", definition);
         if (Set.of("_script", "_geo_distance", "_shard_doc").contains(name)) {
             throw JsonFields.createError("[sort] does not support [" + name + "]");
         }
@@ -58,13 +56,19 @@ public record SortKey(
                         ? ValueType.STRING
                         : FieldFormat.ofField(new SearchField(FieldCatalog.createField(name, unmappedType)))
                                 .type(),
-                fields.getString("format"));
+                fields.getString("format"),
+                fields.getChoice(WIDEN_FLOATS, "false", "true").equals("true"));
         fields.rejectUnreadKeys();
         return key;
     }
 
     public boolean isScore() {
         return field.equals(SCORE);
+    }
+
+    /** Names the field use by which a shard reports the precision of its floating-point values. */
+    String getPrecisionUse(boolean isFloat) {
+        return (isFloat ? "float sort by " : "double sort by ") + field;
     }
 
     boolean isMissingHighest() {

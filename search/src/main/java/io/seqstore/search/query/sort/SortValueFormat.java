@@ -40,6 +40,9 @@ public final class SortValueFormat {
         if (value == null) {
             if (type.isBinary()) {
                 generator.writeNull();
+            } else if (!source.isMapped() && type == ValueType.BOOLEAN) {
+                // unmapped_type can differ from the field's type, and every type accepts this marker.
+                generator.writeNumber(getMissingNumber(ValueType.LONG));
             } else if (type.isFloatingPoint()) {
                 generator.writeString(getMissingText());
             } else {
@@ -48,7 +51,7 @@ public final class SortValueFormat {
         } else if (value.type().isDate() && key.datePattern() != null) {
             generator.writeString(format.formatValue(value));
 
-        } else if (value.type() == ValueType.FLOAT) {
+        } else if (value.type() == ValueType.FLOAT && !key.widensFloats()) {
             generator.writeNumber((float) value.toDouble());
         } else {
             ValueFormat.writeRawValue(value, generator);
@@ -65,33 +68,53 @@ public final class SortValueFormat {
         String subject = "[search_after] value [" + value.asText() + "] of field [" + key.field() + "]";
         String missingUse = subject + " as no value";
 
-        boolean isMissing = isMissingValue(value, type)
-                || (value.isIntegralNumber() && isMissingValue(value, ValueType.LONG))
-                || (!type.isBinary() && isMissingValue(value, ValueType.DOUBLE));
+        boolean isTypeKnown = source.isMapped() || key.isScore();
+        boolean isMissing = ((value.isIntegralNumber() || (!isTypeKnown && !type.isBinary() && !type.isFloatingPoint()))
+                        && isMissingValue(value, ValueType.LONG))
+                || (isTypeKnown && isMissingValue(value, type))
+                || ((isTypeKnown ? !type.isBinary() : type.isFloatingPoint())
+                        && isMissingValue(value, ValueType.DOUBLE));
         if (isMissing) {
             fieldErrors.recordValidUse(missingUse);
             return null;
         }
-        // "Infinity" can also be a keyword, and the extreme of a boolean an integer. A shard with the field has to
-        // confirm.
-        if (!source.isMapped()
-                && !key.allowsUnmapped()
+        // "Infinity" can also be a keyword, and the extreme of a boolean an integer. unmapped_type selects the
+        // interpretation, and a shard with the field has to confirm it.
+        boolean hasNoValues = !isTypeKnown && parseMissingOption() == null;
+        if ((hasNoValues || (!isTypeKnown && !key.allowsUnmapped()))
                 && Stream.of(ValueType.values()).anyMatch(other -> isMissingValue(value, other))) {
-            fieldErrors.recordError(
-                    missingUse,
-                    StoreException.ofIllegalArgument(
-                            subject + " is ambiguous on a shard without the field; set [unmapped_type]"));
-            return null;
+            boolean isValue = key.allowsUnmapped() && type != ValueType.BOOLEAN && value.isNumber() != type.isBinary();
+            fieldErrors.recordError(isValue ? subject : missingUse, createAmbiguityError(subject));
+            if (!isValue) {
+                return null;
+            }
+        }
+        if (hasNoValues) {
+            // All values have the same position relative to this shard's documents.
+            return TypedValue.ofNumber(type.isBinary() ? ValueType.LONG : type, 0);
+        }
+        if (key.unmappedType().isFloatingPoint() && isMissingValue(value, ValueType.DOUBLE)) {
+            throw createAmbiguityError(subject);
         }
         if (source.isMapped() && value.isNumber() && type.isBinary()) {
             fieldErrors.recordError(subject, StoreException.ofIllegalArgument(subject + " must be a string"));
         } else if (source.isMapped()) {
             fieldErrors.recordValidUse(subject);
         }
+        if (key.widensFloats() && type.isFloatingPoint()) {
+            double number =
+                    ValueFormat.RAW.parseValue(value, source.getNowMillis()).toDouble();
+            return TypedValue.ofDouble((float) number == number ? type : ValueType.DOUBLE, number);
+        }
         if (!value.isNumber() || type.isFloatingPoint()) {
             return parseValue(value);
         }
         return parseNumber(value, source.isMapped() && !type.isBinary() ? type : ValueType.LONG);
+    }
+
+    private static StoreException createAmbiguityError(String subject) {
+        return StoreException.ofIllegalArgument(
+                subject + " is ambiguous on a shard without the field; set [unmapped_type] to the field's type");
     }
 
     /** Returns the value that replaces an absent one, or null if such documents are first or last. */

@@ -46,7 +46,9 @@ Throughput was 48,000 and 54,000 documents/s before and 61,000 and 57,000 after,
 With `scripts/compare`, two clusters at once on a machine whose host was oversubscribed (peaks of 96,000 to 372,000
 documents/s), the longest stalls were 921 and 1,194 ms for `slow-disk`, 1,031 and 1,446 for `slow-disk-leader`, and 1,843 and 1,556
 for `pause`. No node assumed overload at the fault. `overload` removed nothing. A third round exceeded the 170 s that we gave it,
-and left no output. One `slow-disk` run beside other builds requested its removals after 1.3 s, but stalled for 2,845 ms.
+and left no output. On the development machine, at 320,000 to 420,000 documents/s, three slow-disk runs stalled for 1,802, 1,695
+and 1,330 ms. They then needed 67 s, over 100 s and 70 s to drain; in the one that we inspected, an idle node held unindexed
+operations. Two runs that shared their cores with other work requested removals after 1.3 s, but stalled for 2,845 and 2,949 ms.
 
 ## Cost
 

@@ -29,7 +29,7 @@ one node counted the gets of each variant. Figures are thousands per second, and
 | Cache lookup and rendering on the HTTP thread | 64 | 79 | |
 | The same, and four barriers in flight | 64 | 83 | Yes, with two threads |
 | The same, and overlapping confirmation rounds | 64 | 82 | No: no gain for more messages |
-| The last without polling | 57 | 74 | |
+| The last without polling | 58 | 74 | |
 
 A get waits for a shard thread up to five times, so work there costs it several times over. Moving the work gains
 nothing while one HTTP thread is saturated, and a second HTTP thread gains little while the work stays. That is why
@@ -70,3 +70,10 @@ Nearly half of its time is in socket writes.
 A second HTTP thread sleeps more often. Single PUTs took 319, 250 and 249 µs of CPU against 277, 226 and 227, at
 16,972, 23,791 and 24,814 per second against 19,706, 25,690 and 23,792. They exceed their goal by far more than gets do.
 Above 10,000 gets per second, a node of four cores now polls on three cores instead of two.
+
+## Together
+
+Two pairs of 8 s runs on a busy machine, against a build that also lacked other changes of the same hour: 114,155 gets/s
+against 97,973, and 134,855 against 59,884. The last run was probably disturbed. The new runs also had the fourth client
+thread. One such pair of the reference workload took 17.2 µs per document against 15.5, while its rate varied over twofold
+between seconds. Three alternating runs against the parent commit all exceeded their time limit, and gave no figures.

@@ -80,3 +80,9 @@ while others repeated one search on 400,000 or more documents through the same n
 | 10,000 highlighted hits | 32 | 29 | 255 |
 
 The 200 clients shared one Python process with the writer, so that row also contains the client's own delay. Search bodies already had their own HTTP memory budget in this run.
+
+## A literal `missing` value
+
+A matrix of field types, `missing` values and `unmapped_type` then found dozens of combinations with repeated or skipped hits: a
+shard without the field parsed the literal in a type that it guessed. The coordinator now repeats such a search with the
+type that the other shards reported.

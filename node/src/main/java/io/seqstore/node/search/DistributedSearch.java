@@ -109,16 +109,16 @@ public final class DistributedSearch implements AutoCloseable {
         if (scrollTotalHits > 0 && countDeletedIndices() == request.indices().size()) {
             throw StoreException.ofIndexNotFound(request.indices().getFirst().name());
         }
-        if (failures.isEmpty()) {
-            result.queryResult.getFieldErrors().throwFirstError();
-        }
-        JsonNode widenedSort =
-                source.order().widenFloats(request.body().get("sort"), result.queryResult.getFieldErrors());
-        if (widenedSort != null && scrollKeepAlive == null) {
+        JsonNode resolvedSort =
+                source.order().resolveTypes(request.body().get("sort"), result.queryResult.getFieldErrors());
+        if (resolvedSort != null && scrollTotalHits < 0) {
             close();
             failures.clear();
-            request.body().set("sort", widenedSort);
+            request.body().set("sort", resolvedSort);
             return executePage(task);
+        }
+        if (failures.isEmpty()) {
+            result.queryResult.getFieldErrors().throwFirstError();
         }
         List<Hit> hits = result.queryResult.getHits();
         result.renderedHits = page.fetchHits(hits, source.from());

@@ -128,6 +128,44 @@ class SearchAfterIT {
                 .contains("set [unmapped_type]");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "floats",
+                "mixed",
+                "fractions",
+                "floats,fractions",
+                "booleans",
+                "longs",
+                "keywords",
+                "millis",
+                "nanos"
+            })
+    void continuesOrRefusesWithALiteralMissingValue(String indices) {
+        int acceptedCount = 0;
+        for (String missing : List.of("1", "0.1", "'1'", "true", "'2024-01-02'")) {
+            for (String unmappedType : List.of("", "long", "float", "double", "boolean", "keyword", "date")) {
+                String options = "'missing':%s,'unmapped_type':'%s'".formatted(missing, unmappedType);
+                // A keyword in search_after gets status 400 on a shard that assumes another type.
+                boolean isContradictedKeyword =
+                        indices.equals("keywords") && !List.of("", "keyword").contains(unmappedType);
+                if (!isContradictedKeyword
+                        && searchAfter(indices + ",absent", options, "null").status() != 400) {
+                    assertEveryHitContinues(indices + ",absent", options);
+                    acceptedCount++;
+                }
+            }
+        }
+        assertThat(acceptedCount).isPositive();
+    }
+
+    @Test
+    void ordersAScrollByTheMissingValueInTheTypeOfTheField() {
+        String body = "{'size':100,'sort':[{'value':{'missing':'0'%s}},'rank']}";
+        assertThat(getRanks(sendRequest("/longs,absent/_search?scroll=1m", body.formatted(""))))
+                .isEqualTo(getRanks(sendRequest("/longs,absent/_search", body.formatted(",'unmapped_type':'long'"))));
+    }
+
     @Test
     void ordersFormattedDatesOfBothPrecisionsByTime() {
         String options = "'format':'strict_date_optional_time_nanos'";

@@ -48,8 +48,11 @@ final class SortColumn {
             throw StoreException.ofIllegalArgument("sort [mode] of [" + key.mode() + "] requires a numeric field, but ["
                     + key.field() + "] is not one");
         }
-        if (format.source.isMapped() && type.isFloatingPoint()) {
-            context.getFieldErrors().recordValidUse(key.getPrecisionUse(format.source.hasFloatFractions()));
+        if (format.source.isMapped()) {
+            boolean isFloat = type.isFloatingPoint() && format.source.hasFloatFractions();
+            context.getFieldErrors().recordValidUse(key.getTypeUse(isFloat ? ValueType.FLOAT : type));
+        } else if (missingValue != null) {
+            context.getFieldErrors().recordValidUse(key.getAssumedTypeUse());
         }
         if (format.source.isMapped() || key.allowsUnmapped()) {
             context.getFieldErrors().recordValidUse("sort by " + key.field());

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingValue replaces an absent value; if null, such documents are first or last
  * @param mode selects one of a document's values: min, max, sum, avg or median
  * @param allowsUnmapped whether the search succeeds although no shard has the field
- * @param widensFloats whether floats are written and parsed as doubles; see {@link HitOrder#widenFloats}
+ * @param widensFloats whether floats are written and parsed as doubles; see {@link HitOrder#resolveTypes}
  */
 public record SortKey(
         String field,
@@ -66,9 +66,14 @@ public record SortKey(
         return field.equals(SCORE);
     }
 
-    /** Names the field use by which a shard reports the precision of its floating-point values. */
-    String getPrecisionUse(boolean isFloat) {
-        return (isFloat ? "float sort by " : "double sort by ") + field;
+    /** Names the field use by which a shard reports the type of its values. */
+    String getTypeUse(ValueType type) {
+        return type + " sort by " + field;
+    }
+
+    /** Names the field use by which a shard without the field reports that it parsed {@link #missingValue}. */
+    String getAssumedTypeUse() {
+        return "untyped sort by " + field;
     }
 
     boolean isMissingHighest() {

@@ -50,7 +50,6 @@ public final class SortValueFormat {
             }
         } else if (value.type().isDate() && key.datePattern() != null) {
             generator.writeString(format.formatValue(value));
-
         } else if (value.type() == ValueType.FLOAT && !key.widensFloats()) {
             generator.writeNumber((float) value.toDouble());
         } else {
@@ -67,8 +66,9 @@ public final class SortValueFormat {
         JsonFields.requireScalar("search_after", value);
         String subject = "[search_after] value [" + value.asText() + "] of field [" + key.field() + "]";
         String missingUse = subject + " as no value";
-
-        boolean isTypeKnown = source.isMapped() || key.isScore();
+        // With a literal missing value, the coordinator corrects unmapped_type; see HitOrder.resolveTypes.
+        boolean isTypeKnown =
+                source.isMapped() || key.isScore() || (key.allowsUnmapped() && parseMissingOption() != null);
         boolean isMissing = ((value.isIntegralNumber() || (!isTypeKnown && !type.isBinary() && !type.isFloatingPoint()))
                         && isMissingValue(value, ValueType.LONG))
                 || (isTypeKnown && isMissingValue(value, type))
@@ -109,7 +109,7 @@ public final class SortValueFormat {
         if (!value.isNumber() || type.isFloatingPoint()) {
             return parseValue(value);
         }
-        return parseNumber(value, source.isMapped() && !type.isBinary() ? type : ValueType.LONG);
+        return parseNumber(value, isTypeKnown && !type.isBinary() ? type : ValueType.LONG);
     }
 
     private static StoreException createAmbiguityError(String subject) {
@@ -124,7 +124,7 @@ public final class SortValueFormat {
         if (value == null || (!type.isBinary() && isMissingValue(value, ValueType.LONG))) {
             return null;
         }
-        if (value.isNumber() && !source.isMapped() && !type.isFloatingPoint()) {
+        if (value.isNumber() && !source.isMapped() && !key.allowsUnmapped()) {
             return parseNumber(value, ValueType.LONG);
         }
         return value.isIntegralNumber() && (type.isDate() || type == ValueType.BOOLEAN)

@@ -33,7 +33,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [062 Search speed: batches, block bounds and segment statistics](062-search-speed.md) | Histograms and terms aggregations became 2 to 24 times cheaper; the latency comparison on a large index ran on an overloaded machine and does not settle p99. |
 | [070 Parsing and answering a bulk request](070-bulk-parsing.md) | A byte-level validator, action lines matched by comparison and response templates bring the HTTP layer to 0.8 to 1.1 µs per document, socket calls included, against a goal of 1 µs. |
 | [071 Rolling over without stalling ingest](071-rollover.md) | A rollover creates the new index in one transaction and switches to it in a second, once its shards accept writes; writes during a rollover were no slower than usual. |
-| [072 Threads for HTTP](072-http-threads.md) | HTTP has one I/O thread per four cores, which served 17 to 36% more gets than one per core on an overloaded machine; the goal of 110,000 gets/s was not reached. |
+| [072 Threads for HTTP](072-http-threads.md) | One HTTP I/O thread per four cores served 17 to 36% more gets than one per core on an overloaded machine; [271](271-get-variance.md) later chose one per two cores. |
 | [078 Mapping updates and dynamic fields](078-mapping-updates.md) | `PUT _mapping` reads the shards' dynamic fields and refuses to change their type, and data streams map `@timestamp` as a date. |
 | [080 A history checker without a search over orders](080-history-checker.md) | The checker uses sequence numbers as a witness of the write order, which makes linearizability one pass over a document's requests and needs nothing but REST responses. |
 | [081 Injecting faults without root and without the server's help](081-fault-injection.md) | Partitions come from per-node hosts files with a TCP proxy, and disk faults from a Java agent on the JDK's file channel, so the default test command needs no privileges and the server cannot overlook a call site. |
@@ -60,3 +60,21 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [180 The promises and what checks them](180-promise-coverage.md) | P1 to P7 were covered for gets, simple writes and counts, but most promises of the user docs had never been checked under faults; clients with an exact model now check them. |
 | [181 What the second promise check found](181-model-check-findings.md) | It found one loss of data, three wrong answers, a command that hid a failure and an unbounded shutdown, all now fixed, and no violation of P1 to P6. |
 | [190 Review of indexing and search](190-review-of-indexing-and-search.md) | A model that wrote none of the code read the changes to search, indexing, REST and the CLI since a8ff2c1, and reproduced and fixed two wrong answers and one disk leak. |
+| [200 Patterns and aliases on a node with stale metadata](200-stale-names.md) | Reads of a pattern or alias now need a controller quorum, and writes to an alias check for newer metadata in the background. |
+| [201 Deleting an index whose copies are cut off](201-deletion-fence.md) | A deletion now needs one in-sync copy of each shard to confirm it, because copies that were cut off acknowledged writes to an index that had been deleted and created again. |
+| [210 A disk image of an earlier run](210-image-of-an-earlier-run.md) | Six million new simulator seeds found one loss of data, three times: an old disk image passed the comparison of log positions; each disk now records its incarnation. |
+| [211 History conflicts and forced promotion](211-history-conflicts-and-forced-promotion.md) | Copies now compare a hash of their whole history at each reconciliation, and a forced promotion no longer keeps a duplicate, needs a restart or empties a shard unasked. |
+| [220 Losing most controller disks](220-lost-controller-majority.md) | The controllers now continue from a minority's log only if every data node proves that it saw nothing later, or an operator accepts the loss; before, they continued silently and served a stale copy. |
+| [221 Killing the controller leader](221-controller-leader-failover.md) | A new leader spent a third or more of a failover linking Ratis's leader code; running that code once in advance cut the median time from kill to committed absence from 232 to 172 ms, while the longest stall improved by less than its spread. |
+| [222 A full disk erased the controllers](222-full-controller-disk.md) | Ratis emptied its term file when a write failed, and the next start discarded the whole directory as corrupt; a hard link now keeps the last valid file, and a directory is discarded only if its disk accepts writes. |
+| [230 Telling overload from a fault](230-overload-or-fault.md) | Nodes now recognize overload from indexing backlog and CPU starvation, and judge slow copies leniently while it lasts, which cut removals and resignations on 16 starved nodes from 12 and 106 per run to none. |
+| [231 Failed writes on a saturated disk](231-admission-deadline.md) | The wait for the in-flight limit had no deadline, so queued writes timed out with an unknown outcome; they now get 429 after at most 5 s. |
+| [232 Slow and broken links between data nodes](232-impaired-links.md) | Nodes ping lagging peers on the control connection; a replica behind a slow link now leaves the in-sync set, and a node with broken links gets no new copies. |
+| [240 Write latency during catch-up](240-latency-during-catch-up.md) | Slow bulks came from collector pauses, early admission and false backlog pressure, not mainly from the JIT; after the fixes, bulk p99 during catch-up was 0.6 to 1.1 times the steady value on four cores, and 0.8 to 1.6 on two. |
+| [241 Searches behind a paused recovery task](241-paused-recovery-tasks.md) | A search, refresh or flush on a returning copy could wait 20 s for a queued indexing task; any more urgent task now replaces that one. |
+| [250 Review of storage, backup and the operator's commands](250-storage-and-backup-review.md) | A model that wrote none of the code read storage, snapshots, the CLI and the administrative endpoints, and reproduced and fixed two data losses and one wrong answer. |
+| [260 Second review of the search code](260-search-review-again.md) | A scroll could lose a whole shard and `search_after` could skip or repeat hits; these and twelve smaller defects are fixed, and expensive searches slow ingest but do not stall it. |
+| [261 CPU of 64 kinds of search](261-search-cpu.md) | Sparse and multi-valued columns, numeric disjunctions, `top_hits`, `composite`, `filters` and infix wildcards take 1.6 to 15 times less CPU, but searches that OpenSearch answers from a numeric tree remain slower. |
+| [270 Isolating ingest from other requests](270-request-isolation.md) | Document writes now have their own HTTP memory budget and worker threads, and an `_mget` can no longer exhaust the heap with error messages. |
+| [271 Variance and margin of gets](271-get-variance.md) | Get throughput varies with the host's CPU contention, and four barriers in flight, rendering on two HTTP threads and yielding while polling raise it, at 10% more CPU per single PUT. |
+| [280 The third promise list](280-third-promise-list.md) | The document promises were covered, but no recorded client changed the catalog and random faults hit one data node at a time; closing those gaps found three bugs. |

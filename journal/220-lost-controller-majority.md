@@ -50,3 +50,9 @@ file, because without metadata no HTTP user can be authenticated.
 Ratis reports a torn last entry as a checksum failure, which marked the directory as replaced. All controllers write an entry at
 the same time, so the stricter gate would have needed an operator after some ordinary power losses. An invalid last entry with an
 all-zero sector is now removed before Ratis opens the log.
+
+## A received snapshot was not durable
+
+A later run with real power losses showed that Ratis acknowledges a received snapshot without an fsync. The controller set the
+empty file aside, and continued as a voter with a log that had no beginning. Once it was elected, no request was answered. The
+snapshot is now fsynced before the reply, and a log that does not cover a lost snapshot counts as a corrupt directory.

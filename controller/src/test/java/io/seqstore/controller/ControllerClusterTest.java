@@ -77,8 +77,10 @@ class ControllerClusterTest {
         }
     }
 
-    @Test
-    void followerWithAnEmptyDiskReceivesASnapshotAndThenFormsAQuorum() throws IOException {
+    /** The parameter names the files that a crash empties after the snapshot has arrived. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "snapshot.*", "snapshot.*|log_.*"})
+    void followerWithAnEmptyDiskReceivesASnapshotAndThenFormsAQuorum(String fileNamePattern) throws IOException {
         for (int entryNumber = 0; entryNumber < 40; entryNumber++) {
             putEntry("large", "1".repeat(100_000));
         }
@@ -87,6 +89,21 @@ class ControllerClusterTest {
         eraseDisk(followers.getFirst());
         cluster.startMembers(followers.getFirst());
         cluster.awaitRegistrations();
+        awaitCaughtUp(followers.getFirst());
+        cluster.killMembers(followers.getFirst());
+        Path raftDirectory = directory.resolve(followers.getFirst(), RAFT_DIRECTORY);
+        try (Stream<Path> paths = Files.walk(raftDirectory)) {
+            for (Path path : paths.toList()) {
+                if (path.getFileName().toString().matches(fileNamePattern)) {
+                    Files.write(path, new byte[0]);
+                }
+            }
+        }
+        cluster.startMembers(followers.getFirst());
+        cluster.awaitRegistrations();
+        waitUntil(() -> Stream.ofNullable(raftDirectory.resolve("sm").toFile().listFiles())
+                .flatMap(Stream::of)
+                .anyMatch(file -> file.length() > 100_000));
         awaitCaughtUp(followers.getFirst());
         cluster.killMembers(followers.getLast());
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(3);

@@ -97,6 +97,10 @@ final class DirectoryOpener {
 
     private RaftMember createMember(boolean truncateCorruptLog) throws IOException {
         RaftMember created = factory.createMember(truncateCorruptLog);
+        if (created.hasLostSnapshot()) {
+            created.close();
+            throw new IOException("the Raft log does not contain the entries of a corrupt or missing snapshot");
+        }
         long logTerm = created.getLastEntry().getTerm();
         if (created.getInfo().getCurrentTerm() < logTerm) {
             // The term file was corrupt, or could not be written.

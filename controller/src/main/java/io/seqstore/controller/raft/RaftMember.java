@@ -5,6 +5,8 @@ import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -170,6 +173,31 @@ final class RaftMember implements AutoCloseable {
         TermIndex logEntry = division.getRaftLog().getLastEntryTermIndex();
         long logEndIndex = logEntry == null ? getLogStartIndex() - 1 : logEntry.getIndex();
         return getLogStartIndex() >= 0 && logEndIndex < stateMachine.getSnapshotIndex();
+    }
+
+    /** Returns whether entries are gone that only an unreadable or missing snapshot held. */
+    boolean hasLostSnapshot() throws IOException {
+        return getLogStartIndex() > stateMachine.getSnapshotIndex() + 1
+                || (!isSoleVoter()
+                        && RatisStateMachine.readCorruptSnapshotIndex(getSnapshotDirectory())
+                                > getLastEntry().getIndex());
+    }
+
+    /** Ratis acknowledges a received snapshot without an fsync. */
+    void syncSnapshots() throws IOException {
+        Path directory = getSnapshotDirectory();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path :
+                    Stream.concat(paths, Stream.of(directory.resolve(".."))).toList()) {
+                try (FileChannel channel = FileChannel.open(path)) {
+                    channel.force(true);
+                }
+            }
+        }
+    }
+
+    private Path getSnapshotDirectory() {
+        return getLogDirectory(options).resolveSibling("sm");
     }
 
     static Path getLogDirectory(RaftOptions options) {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs {@link ReplicatedState} inside Ratis. An entry's reply is the resulting metadata version and the list of results. */
 final class RatisStateMachine extends BaseStateMachine {
+    private static final String CORRUPT_SNAPSHOT_PREFIX = "corrupt-snapshot-";
+
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final RaftNode.Listener listener;
     private final RaftMember member;
@@ -45,6 +48,17 @@ final class RatisStateMachine extends BaseStateMachine {
     long getSnapshotIndex() {
         SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
         return snapshot == null ? -1 : snapshot.getIndex();
+    }
+
+    /** Returns the highest index of a snapshot in {@code directory} that was found corrupt, or -1. */
+    static long readCorruptSnapshotIndex(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString())
+                    .filter(name -> name.matches(CORRUPT_SNAPSHOT_PREFIX + "\\d+"))
+                    .mapToLong(name -> Long.parseLong(name.substring(CORRUPT_SNAPSHOT_PREFIX.length())))
+                    .max()
+                    .orElse(-1);
+        }
     }
 
     boolean hasLogFailed() {
@@ -144,7 +158,10 @@ final class RatisStateMachine extends BaseStateMachine {
                 state = new ReplicatedState(path);
             } catch (CorruptDataException e) {
                 // The next attempt to open the directory starts from the previous snapshot and the log.
-                Files.move(path, path.resolveSibling("corrupt-snapshot"), StandardCopyOption.REPLACE_EXISTING);
+                Files.move(
+                        path,
+                        path.resolveSibling(CORRUPT_SNAPSHOT_PREFIX + snapshot.getIndex()),
+                        StandardCopyOption.REPLACE_EXISTING);
                 throw e;
             }
             setLastAppliedTermIndex(snapshot.getTermIndex());

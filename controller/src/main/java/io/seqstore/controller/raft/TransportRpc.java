@@ -82,7 +82,11 @@ final class TransportRpc implements RaftServerRpc {
             case MessageTypes.RAFT_INSTALL_SNAPSHOT -> {
                 var request = InstallSnapshotRequestProto.parseFrom(bytes);
                 checkLeader(request.getLeaderTerm());
-                yield server.installSnapshot(request);
+                var reply = server.installSnapshot(request);
+                if (request.getSnapshotChunk().getDone()) {
+                    member.syncSnapshots();
+                }
+                yield reply;
             }
             default -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(bytes));
         };

@@ -140,6 +140,12 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                     hits.add(Json.MAPPER.readTree(hit.bytes, hit.offset, hit.length));
                 }
                 return hits;
+            } catch (StoreException failure) {
+                if (failure.getType().equals("search_context_missing_exception")) {
+                    throw StoreException.ofUnavailableShard(
+                            "a node lost the search after deleted=" + deletedCount + " documents; repeat the request");
+                }
+                throw failure;
             }
         }
 

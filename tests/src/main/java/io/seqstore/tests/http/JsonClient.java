@@ -12,9 +12,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,14 +94,29 @@ public final class JsonClient {
         }
         headers.forEach(request::setHeader);
         try {
-            HttpResponse<String> response = httpClient.send(
-                    request.method(method, encodeBody(body)).build(), HttpResponse.BodyHandlers.ofString(UTF_8));
+            HttpResponse<String> response =
+                    sendWithTimeout(request.method(method, encodeBody(body)).build());
             return new JsonResponse(description, response.statusCode(), response.headers(), response.body());
         } catch (IOException exception) {
             throw new UncheckedIOException(description + " failed: " + exception, exception);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new UncheckedIOException(new InterruptedIOException(description + " was interrupted"));
+        }
+    }
+
+    /** The request's own timeout ends with the response headers, and a power loss can interrupt the body silently. */
+    private HttpResponse<String> sendWithTimeout(HttpRequest request) throws IOException, InterruptedException {
+        Future<HttpResponse<String>> response =
+                httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofString(UTF_8));
+        try {
+            return response.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception);
+        } catch (TimeoutException exception) {
+            throw new HttpTimeoutException("request timed out after timeout=" + timeout);
+        } finally {
+            response.cancel(true);
         }
     }
 

@@ -166,11 +166,19 @@ final class FaultScenario implements AutoCloseable {
     /** Applies a fault at once if the node runs, and otherwise from its next start. */
     void injectFault(Fault fault, String... names) throws IOException {
         logStep("inject " + fault + " on " + List.of(names));
+        // A starting agent that is still reading the previous fault would delete the new file unread.
+        waitUntilApplied("its previous fault", names);
         for (String name : names) {
             FaultAgent.writeFault(getFaultFile(name), fault);
         }
+        waitUntilApplied(fault.toString(), names);
+    }
+
+    private void waitUntilApplied(String description, String... names) {
         for (String name : names) {
-            waitUntil(name + " applies " + fault, () -> !cluster.isRunning(name) || !Files.exists(getFaultFile(name)));
+            waitUntil(
+                    name + " applies " + description,
+                    () -> !cluster.isRunning(name) || !Files.exists(getFaultFile(name)));
         }
     }
 

@@ -27,3 +27,8 @@ The same check then found the same kind of fault in mapping updates. They waited
 primary without the update stamped the next write with the old mapping version, so a term or range query missed that document
 for ever. Sending the coordinator's version with each write would not help when the coordinator is stale too. The update now
 succeeds only once every primary has it.
+
+## Requests that race with a deletion
+
+While one transaction moved an alias and deleted its old index, requests that had already resolved the alias got a 404: 270 of
+them in 59 switches. Shippers discard such a write. They now get a 503.

@@ -43,6 +43,11 @@ public class StoreException extends RuntimeException {
         return new StoreException(404, "index_not_found_exception", "no such index [" + indexName + "]");
     }
 
+    /** Not status 404, because the name in the request can already resolve to another index. */
+    public static StoreException ofDeletedShard(ShardId shardId) {
+        return ofUnavailableShard("the index of shard " + shardId + " was deleted during the request");
+    }
+
     /** Unwraps the failure of a future; anything but a StoreException becomes status 500. */
     public static StoreException from(Throwable failure) {
         Throwable cause = failure.getCause();

@@ -58,11 +58,15 @@ public final class GetService implements AutoCloseable {
             IndexMetadata index, String id, @Nullable String routing, @Nullable String preference, Executor executor) {
         ShardId shardId = new ShardId(index.indexId(), ShardRouting.getShardNumber(id, routing, index.getShardCount()));
         return router.routeRead(
-                shardId,
-                preference,
-                nodeName -> nodeName.equals(peers.getLocalNodeName())
-                        ? getLocalDocument(shardId, id, executor)
-                        : getRemoteDocument(nodeName, shardId, id));
+                        shardId,
+                        preference,
+                        nodeName -> nodeName.equals(peers.getLocalNodeName())
+                                ? getLocalDocument(shardId, id, executor)
+                                : getRemoteDocument(nodeName, shardId, id))
+                .exceptionally(failure -> {
+                    StoreException cause = StoreException.from(failure);
+                    throw cause.getStatus() == 404 ? StoreException.ofDeletedShard(shardId) : cause;
+                });
     }
 
     /** Returns whether {@code preference} forbids reading other copies than those that it names. */

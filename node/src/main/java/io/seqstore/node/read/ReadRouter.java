@@ -56,7 +56,10 @@ public final class ReadRouter {
 
         CompletableFuture<T> startAttempt(int attemptNumber) {
             ClusterMetadata metadata = peers.getMetadata();
-            ShardMetadata shard = metadata.getShard(shardId);
+            ShardMetadata shard = metadata.findShard(shardId);
+            if (shard == null) {
+                return CompletableFuture.failedFuture(StoreException.ofIndexNotFound(shardId.toString()));
+            }
             // The usual first attempt needs no sorted list.
             boolean isLocalFirst = attemptNumber == 0
                     && preference.equals(localFirst)

@@ -53,8 +53,7 @@ public final class WriteRetry {
             return;
         }
         if (shard == null) {
-            failRequest(new StoreException(
-                    404, "index_not_found_exception", "the index of shard " + shardId + " was deleted"));
+            failRequest(StoreException.ofDeletedShard(shardId));
             return;
         }
         boolean expired = nowMillis >= deadlineMillis;

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CatalogApiIT extends SharedCluster {
@@ -28,6 +33,38 @@ class CatalogApiIT extends SharedCluster {
         first.checkError("DELETE /man*", 400, "Wildcard");
         first.sendRequest("DELETE /managed");
         second.checkStatus("HEAD /managed", 404);
+    }
+
+    @Test
+    void neverReportsAnAliasAsMissingWhileItsIndexIsReplaced() {
+        first.sendRequest("PUT /generation-0 {'aliases':{'replaced':{}}}");
+        first.sendRequest("PUT /replaced/_doc/1 {}");
+        CompletableFuture<Void> replacements = CompletableFuture.runAsync(
+                () -> {
+                    for (int generation = 1; generation <= 10; generation++) {
+                        first.sendRequest("PUT /generation-%d/_doc/1 {}".formatted(generation));
+                        first.sendRequest("""
+                        POST /_aliases {'actions':[{'add':{'index':'generation-%d','alias':'replaced'}},
+                        {'remove_index':{'index':'generation-%d'}}]}""".formatted(generation, generation - 1));
+                    }
+                },
+                Thread::startVirtualThread);
+        JsonClient client = cluster.getClient();
+        List<Integer> statuses = Stream.<Supplier<JsonResponse>>of(
+                        () -> client.get("/replaced/_doc/1"),
+                        () -> client.post("/replaced/_doc", "{}"),
+                        () -> client.post("/replaced/_update/1", "{\"doc\":{}}"))
+                .gather(Gatherers.mapConcurrent(
+                        3,
+                        request -> Stream.generate(request)
+                                .takeWhile(_ -> !replacements.isDone())
+                                .map(JsonResponse::status)
+                                .distinct()
+                                .toList()))
+                .flatMap(List::stream)
+                .toList();
+        replacements.join();
+        assertThat(statuses).contains(200, 201).isSubsetOf(200, 201, 503);
     }
 
     @Test

@@ -1,7 +1,7 @@
 # The third promise list
 
 The document promises were covered, but no recorded client changed the catalog and random faults hit one data node at a time; closing
-those gaps found three bugs.
+those gaps found the bugs in [281](281-third-promise-check.md).
 
 ## The list
 

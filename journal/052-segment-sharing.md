@@ -42,3 +42,9 @@ The last row is one run each, and the machine was busier during the first. No se
 Nothing is acknowledged or retried: a replica that misses an offer indexes up to the start of the next one, and is aligned again. A merged segment whose
 boundaries differ from the replica's is installed with its excess documents marked deleted. Such a segment must never be offered onward, because an offer does not
 describe those deletions; importing a merge therefore seals the replica's range first. Segments built from compacted history are neither offered nor extended by imports.
+
+## Cost by thread
+
+With three copies (3 nodes of 4 cores, `seqstore bench --warmup 20 --duration 36 --rate 250000`), the indexing, merge, commit and
+transfer threads of all nodes together used 6.3 to 7.4 µs per reference document, or 13.9 to 18.1 µs without sharing. That excludes
+socket I/O, garbage collection and JIT compilation.

@@ -1,6 +1,6 @@
 # Write latency during catch-up
 
-Slow bulks came from collector pauses, early admission and false backlog pressure, not mainly from the JIT; after the fixes, bulk p99 during catch-up was 0.6 to 1.1 times the steady value on four cores, and 0.8 to 1.6 on two.
+Slow bulks came from collector pauses, early admission and false backlog pressure, not mainly from the JIT; after the fixes, bulk p99 during catch-up was 0.6 to 1.1 times the steady value of cold JVMs, but 1.5 to 2.0 times that of warm ones, which misses the goal.
 
 ## Method
 
@@ -86,3 +86,11 @@ seconds 20 to 30 of new JVMs: after a minute or more of repeated restarts, the s
 A young collection of 45 to 75 ms on the returning node still delays one bulk in most two-core runs. Its shard thread also takes 20 to
 30 ms for its first passes after the admission. Five skewed runs had an fsync of 50 to 80 ms on several nodes at once, early in the replay;
 its cause was not found. On a node with several shard threads, each defers only for its own copies.
+
+## The final options, with warm JVMs
+
+Commit 9defe27 ran alone on four cores per node with `--warmup 60`, as OpenSearch did. The steady p99 fell to 11.7, 15.1 and 14.0 ms,
+and the ratios were 1.53, 1.72 and 2.01. So the earlier ratios below 1.5 owed much to their slow reference. Until the admission,
+the slowest bulks took 11, 22 and 24 ms. In the next second, which holds the new JVM's first live writes and its first search, three or
+four took 22 to 33 ms. One bulk took 100 to 135 ms about 3.6 s after the join in every run, which fits the young collection above.
+These runs were not profiled. Running the replica and search code once before the admission is the design not yet tried.

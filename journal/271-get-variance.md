@@ -77,3 +77,10 @@ Two pairs of 8 s runs on a busy machine, against a build that also lacked other 
 against 97,973, and 134,855 against 59,884. The last run was probably disturbed. The new runs also had the fourth client
 thread. One such pair of the reference workload took 17.2 µs per document against 15.5, while its rate varied over twofold
 between seconds. Three alternating runs against the parent commit all exceeded their time limit, and gave no figures.
+
+## Side by side with OpenSearch
+
+On commit 9defe27, gets ran at 2.39 to 2.45 times OpenSearch's rate. Single PUTs fell from 16–18 times to 15.8, 9.66 and 9.99 beside
+another scenario. That was blamed on the sharing, but three runs alone gave 22.3, 6.7 and 8.7. OpenSearch varied from 1,011 to 2,398
+per second in those runs, so the host was noisy. The second HTTP thread is a suspect; the two builds have not been compared on a
+quiet machine.

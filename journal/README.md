@@ -70,11 +70,14 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [230 Telling overload from a fault](230-overload-or-fault.md) | Nodes now recognize overload from indexing backlog and CPU starvation, and judge slow copies leniently while it lasts, which cut removals and resignations on 16 starved nodes from 12 and 106 per run to none. |
 | [231 Failed writes on a saturated disk](231-admission-deadline.md) | The wait for the in-flight limit had no deadline, so queued writes timed out with an unknown outcome; they now get 429 after at most 5 s. |
 | [232 Slow and broken links between data nodes](232-impaired-links.md) | Nodes ping lagging peers on the control connection; a replica behind a slow link now leaves the in-sync set, and a node with broken links gets no new copies. |
-| [240 Write latency during catch-up](240-latency-during-catch-up.md) | Slow bulks came from collector pauses, early admission and false backlog pressure, not mainly from the JIT; after the fixes, bulk p99 during catch-up was 0.6 to 1.1 times the steady value on four cores, and 0.8 to 1.6 on two. |
+| [233 Four hundred nodes, with overload detection](233-four-hundred-nodes-third-time.md) | At 8.2M documents/s no healthy copy was removed, against about 200 before; one of three rack power losses stalled a bulk for 3.7 s and missed the 2.5 s target. |
+| [240 Write latency during catch-up](240-latency-during-catch-up.md) | Slow bulks came from collector pauses, early admission and false backlog pressure, not mainly from the JIT; after the fixes, bulk p99 during catch-up was 0.6 to 1.1 times the steady value of cold JVMs, but 1.5 to 2.0 times that of warm ones, which misses the goal. |
 | [241 Searches behind a paused recovery task](241-paused-recovery-tasks.md) | A search, refresh or flush on a returning copy could wait 20 s for a queued indexing task; any more urgent task now replaces that one. |
 | [250 Review of storage, backup and the operator's commands](250-storage-and-backup-review.md) | A model that wrote none of the code read storage, snapshots, the CLI and the administrative endpoints, and reproduced and fixed two data losses and one wrong answer. |
+| [251 Running the documented commands](251-documented-commands.md) | A model ran the commands and examples of the README and the docs from clones of ebf031b, and all 255 steps passed, after earlier runs had found five faults in the docs. |
 | [260 Second review of the search code](260-search-review-again.md) | A scroll could lose a whole shard and `search_after` could skip or repeat hits; these and twelve smaller defects are fixed, and expensive searches slow ingest but do not stall it. |
 | [261 CPU of 64 kinds of search](261-search-cpu.md) | Sparse and multi-valued columns, numeric disjunctions, `top_hits`, `composite`, `filters` and infix wildcards take 1.6 to 15 times less CPU, but searches that OpenSearch answers from a numeric tree remain slower. |
 | [270 Isolating ingest from other requests](270-request-isolation.md) | Document writes now have their own HTTP memory budget and worker threads, and an `_mget` can no longer exhaust the heap with error messages. |
 | [271 Variance and margin of gets](271-get-variance.md) | Get throughput varies with the host's CPU contention, and four barriers in flight, rendering on two HTTP threads and yielding while polling raise it, at 10% more CPU per single PUT. |
-| [280 The third promise list](280-third-promise-list.md) | The document promises were covered, but no recorded client changed the catalog and random faults hit one data node at a time; closing those gaps found three bugs. |
+| [280 The third promise list](280-third-promise-list.md) | The document promises were covered, but no recorded client changed the catalog and random faults hit one data node at a time; closing those gaps found the bugs in [281](281-third-promise-check.md). |
+| [281 What the third promise check found](281-third-promise-check.md) | It found two losses of data, two wrong answers, one wrong status and two outages, all in the catalog, the controllers or the REST layer and all now fixed. |

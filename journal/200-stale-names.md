@@ -29,3 +29,8 @@ Raft must stay off the write path, and writes must continue without a quorum, so
 
 A group of nodes that is cut off together with all copies of the old index still writes to it. It cannot tell that from a
 lost quorum.
+
+## Snapshots
+
+The first fix missed that a snapshot also chose its indices from the unconfirmed metadata, so it could omit one. A review of
+the callers found it. Starting a snapshot now needs a quorum.

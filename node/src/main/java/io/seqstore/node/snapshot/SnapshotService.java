@@ -120,7 +120,7 @@ public final class SnapshotService {
             Function<ClusterMetadata, List<IndexMetadata>> indexSelector,
             boolean includeGlobalState)
             throws IOException {
-        ClusterMetadata metadata = metadataAccess.fetchReportMetadata().join();
+        ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
         Snapshot started = describeSnapshot(
                 Repository.validateName(name), metadata, indexSelector.apply(metadata), includeGlobalState);
         DirectoryLock lock = repository.acquireLock();

@@ -10,11 +10,13 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.workload.WorkloadOptions;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Indices and copies that come and go while a node is absent. */
 class MetadataChangeIT {
@@ -62,9 +64,10 @@ class MetadataChangeIT {
 
     /** The data nodes that are cut off agree with each other, so they cannot tell that their metadata is stale. */
     @Test
-    void resolvesNoPatternOrAliasFromStaleMetadata() throws Exception {
-        try (FaultScenario scenario =
-                FaultScenario.start(TestCluster.builder(4).withDedicatedControllers(), new WorkloadOptions())) {
+    void resolvesNoPatternOrAliasFromStaleMetadata(@TempDir Path repository) throws Exception {
+        try (FaultScenario scenario = FaultScenario.start(
+                TestCluster.builder(4).withDedicatedControllers().withSetting("path.repo", repository.toString()),
+                new WorkloadOptions())) {
             JsonClient stale = scenario.cluster.getClient("node-1");
             JsonClient current = scenario.cluster.getClient("node-4");
             stale.put("/_cluster/drain/node-4", null).requireSuccess();
@@ -76,6 +79,8 @@ class MetadataChangeIT {
             scenario.eraseDisk("node-4");
             stale.put("/app-old", "{\"aliases\": {\"app\": {}}}").requireSuccess();
             stale.put("/app/_doc/1?refresh=true", "{}").requireSuccess();
+            stale.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", repository.toString())))
+                    .requireSuccess();
             scenario.cluster.waitForGreen();
 
             for (String name : scenario.getDataNodesExcept("node-4")) {
@@ -105,6 +110,9 @@ class MetadataChangeIT {
                                     "/app-*/_search?allow_partial_search_results=true")
                             .map(stale::get))
                     .allMatch(response -> response.status() == 200);
+            assertThat(stale.put("/_snapshot/backups/stale", Map.of("indices", "app-*"))
+                            .status())
+                    .isEqualTo(503);
 
             scenario.recoverCluster();
             scenario.checkPromisesAllowingFileCopy();

@@ -7,7 +7,6 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -49,7 +48,7 @@ record DeletionFence(MetadataAccess metadataAccess) {
         List<Deletion> deletions = new ArrayList<>();
         for (MetadataChange change : changes) {
             if (change instanceof MetadataChange.DeleteIndex(long indexId)) {
-                IndexMetadata index = Objects.requireNonNull(metadata.findIndex(indexId));
+                IndexMetadata index = metadata.getIndex(indexId);
                 deletions.add(new Deletion(
                         index.name(),
                         metadata.getShards(index).stream()

@@ -5,6 +5,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.CopyStatistics;
+import io.seqstore.node.shard.Futures;
 import io.seqstore.replication.port.CopyStatus;
 import java.util.List;
 import java.util.Optional;
@@ -63,10 +64,7 @@ final class PromotionGuard {
                     if (status.isPresent() || System.nanoTime() - deadlineNanos >= 0) {
                         return CompletableFuture.completedFuture(status);
                     }
-                    return CompletableFuture.completedFuture(deadlineNanos)
-                            .thenComposeAsync(
-                                    this::fetchStatus,
-                                    CompletableFuture.delayedExecutor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+                    return Futures.runDelayed(POLL_INTERVAL_MILLIS, () -> fetchStatus(deadlineNanos));
                 });
     }
 }

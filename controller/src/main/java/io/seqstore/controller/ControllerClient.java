@@ -1,6 +1,7 @@
 package io.seqstore.controller;
 
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -10,7 +11,6 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
-import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
@@ -166,7 +166,7 @@ public final class ControllerClient implements AutoCloseable {
 
     /** Returns the name of the last known controller leader. */
     public @Nullable String getLeaderName() {
-        ControllerAddress leader = leaderRequests.getLeader();
+        NodeAddress leader = leaderRequests.getLeader();
         return leader == null ? null : leader.name();
     }
 
@@ -223,7 +223,7 @@ public final class ControllerClient implements AutoCloseable {
 
     /** Adds and removes a voting controller. With two null arguments it only reads the membership. */
     public CompletableFuture<ControllerMembership> changeVoters(
-            @Nullable ControllerAddress added, @Nullable String removedName) {
+            @Nullable NodeAddress added, @Nullable String removedName) {
         WireWriter payload = new WireWriter()
                 .writeOptionalString(added == null ? null : added.toString())
                 .writeOptionalString(removedName);
@@ -308,17 +308,17 @@ public final class ControllerClient implements AutoCloseable {
     private void sendHeartbeats() {
         Heartbeat heartbeat =
                 new Heartbeat(incarnation, stopping, durableLogPosition.getAsLong(), witnessStore.getWitness());
-        for (ControllerAddress controller : subscription.getReachableControllers()) {
-            transport.send(controller.endpoint(), Lane.CONTROL, MessageTypes.HEARTBEAT, heartbeat.encode());
+        for (NodeAddress controller : subscription.getReachableControllers()) {
+            transport.send(controller, Lane.CONTROL, MessageTypes.HEARTBEAT, heartbeat.encode());
         }
     }
 
     private void reportUsage() {
         try {
-            ControllerAddress leader = leaderRequests.getLeader();
+            NodeAddress leader = leaderRequests.getLeader();
             if (leader != null && !stopping) {
                 transport.send(
-                        leader.endpoint(),
+                        leader,
                         Lane.CONTROL,
                         MessageTypes.REPORT_USAGE,
                         usageSampler

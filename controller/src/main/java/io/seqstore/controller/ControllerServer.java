@@ -1,11 +1,11 @@
 package io.seqstore.controller;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
-import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
@@ -205,8 +205,8 @@ public final class ControllerServer implements AutoCloseable {
         requireLeadership();
         String addedAddress = message.getPayload().readOptionalString();
         String removedName = message.getPayload().readOptionalString();
-        Map<String, ControllerAddress> voters = new TreeMap<>();
-        Stream.concat(raft.getVoters().stream(), Stream.ofNullable(addedAddress).map(ControllerAddress::parse))
+        Map<String, NodeAddress> voters = new TreeMap<>();
+        Stream.concat(raft.getVoters().stream(), Stream.ofNullable(addedAddress).map(NodeAddress::parse))
                 .filter(voter -> !voter.name().equals(removedName))
                 .forEach(voter -> voters.put(voter.name(), voter));
         var membership = new ControllerMembership(nodeName, List.copyOf(voters.values()));
@@ -236,14 +236,9 @@ public final class ControllerServer implements AutoCloseable {
             return;
         }
         for (NodeMetadata node : state.metadata().getNodes()) {
-            if (node.transportEndpoint().equals(disconnection.endpoint())) {
+            if (node.getAddress().equals(disconnection.peer())) {
                 transport
-                        .request(
-                                node.transportEndpoint(),
-                                Lane.CONTROL,
-                                MessageTypes.PING,
-                                new WireWriter(0),
-                                nodeTimeout)
+                        .request(node.getAddress(), Lane.CONTROL, MessageTypes.PING, new WireWriter(0), nodeTimeout)
                         .whenCompleteAsync(
                                 (response, failure) -> {
                                     if (failure != null) {

@@ -1,6 +1,6 @@
 package io.seqstore.controller;
 
-import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Setting;
@@ -49,18 +49,16 @@ public final class ControllerSettings {
     }
 
     /** Returns {@code cluster.controllers}, or only this node if that is empty. */
-    static List<ControllerAddress> getControllers(Settings settings, Transport transport) {
-        List<ControllerAddress> controllers = settings.get(NodeSettings.CLUSTER_CONTROLLERS);
+    static List<NodeAddress> getControllers(Settings settings, Transport transport) {
+        List<NodeAddress> controllers = settings.get(NodeSettings.CLUSTER_CONTROLLERS);
         String nodeName = settings.get(NodeSettings.NODE_NAME);
-        for (ControllerAddress controller : controllers) {
+        for (NodeAddress controller : controllers) {
             if (controller.endpoint().equals(transport.getLocalEndpoint())
                     && !controller.name().equals(nodeName)) {
                 throw new IllegalArgumentException("node.name is [" + nodeName
                         + "], but cluster.controllers lists this node's address as [" + controller + "]");
             }
         }
-        return controllers.isEmpty()
-                ? List.of(new ControllerAddress(nodeName, transport.getLocalEndpoint()))
-                : controllers;
+        return controllers.isEmpty() ? List.of(new NodeAddress(nodeName, transport.getLocalEndpoint())) : controllers;
     }
 }

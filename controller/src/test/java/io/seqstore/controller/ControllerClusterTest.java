@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Checksums;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
-import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.NodeNameFile;
@@ -287,7 +287,7 @@ class ControllerClusterTest {
         List<CompletableFuture<Long>> versions = followers.stream()
                 .map(name -> cluster.getTransport(name)
                         .request(
-                                cluster.getAddress(name).endpoint(),
+                                cluster.getAddress(name),
                                 Lane.CONTROL,
                                 MessageTypes.READ_VERSION,
                                 new WireWriter(0),
@@ -339,7 +339,7 @@ class ControllerClusterTest {
         ControllerMembership membership = cluster.getAnyClient()
                 .changeVoters(cluster.getAddress("d"), "a")
                 .join();
-        assertThat(membership.voters()).extracting(ControllerAddress::name).containsExactly("b", "c", "d");
+        assertThat(membership.voters()).extracting(NodeAddress::name).containsExactly("b", "c", "d");
         awaitCaughtUp("d");
         cluster.killMembers("b");
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);

@@ -1,7 +1,7 @@
 package io.seqstore.controller;
 
 import io.seqstore.common.Endpoint;
-import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
@@ -28,7 +28,7 @@ final class EmbeddedControllers implements AutoCloseable {
             CompletableFuture<Long> registration) {}
 
     private final Path directory;
-    private final Map<String, ControllerAddress> addresses = new TreeMap<>();
+    private final Map<String, NodeAddress> addresses = new TreeMap<>();
     private final Map<String, Member> members = new TreeMap<>();
     private final String initialVoters;
     private String rejoinTimeout;
@@ -42,9 +42,9 @@ final class EmbeddedControllers implements AutoCloseable {
         awaitRegistrations();
     }
 
-    ControllerAddress getAddress(String name) {
+    NodeAddress getAddress(String name) {
         return addresses.computeIfAbsent(
-                name, ignored -> new ControllerAddress(name, new Endpoint("127.0.0.1", findFreePort())));
+                name, ignored -> new NodeAddress(name, new Endpoint("127.0.0.1", findFreePort())));
     }
 
     void setRejoinTimeout(String timeout) {

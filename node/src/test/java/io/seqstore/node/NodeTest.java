@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.VersionType;
@@ -255,8 +255,8 @@ class NodeTest {
         Map<Boolean, List<Node>> nodesByPrimaryRole = cluster.getNodes().stream()
                 .collect(Collectors.partitioningBy(member -> member.getName().equals(shard.primaryNode())));
         Transport primary = nodesByPrimaryRole.get(true).getFirst().getTransport();
-        Endpoint replica =
-                nodesByPrimaryRole.get(false).getFirst().getTransport().getLocalEndpoint();
+        NodeAddress replica =
+                nodesByPrimaryRole.get(false).getFirst().getTransport().getLocalAddress();
         CountDownLatch closed = new CountDownLatch(1);
         primary.addDisconnectListener(disconnection -> {
             if (disconnection.equals(new Disconnection(replica, Lane.DATA, true))) {
@@ -264,15 +264,16 @@ class NodeTest {
             }
         });
 
-        // This transport publishes the replica's endpoint, as a connection that the replica abandoned did.
+        // This transport publishes the replica's address, as a connection that the replica abandoned did.
         Settings settings = Settings.EMPTY
                 .withValue("network.host", "127.0.0.2")
-                .withValue("network.publish_host", replica.host())
-                .withValue("transport.port", replica.port())
+                .withValue("network.publish_host", replica.endpoint().host())
+                .withValue("node.name", replica.name())
+                .withValue("transport.port", replica.endpoint().port())
                 .withValue("node.processors", 1);
         try (Transport stale = Transport.start(settings, null)) {
             assertThatThrownBy(() -> stale.request(
-                                    primary.getLocalEndpoint(),
+                                    primary.getLocalAddress(),
                                     Lane.DATA,
                                     255,
                                     new WireWriter(),

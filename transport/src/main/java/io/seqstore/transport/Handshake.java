@@ -1,16 +1,16 @@
 package io.seqstore.transport;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
-/** Identifies the connecting node. {@code clusterUuid} is empty until that node has joined a cluster. */
-record Handshake(String clusterName, String clusterUuid, String nodeName, Endpoint endpoint, Lane lane) {
+/** Names both ends of a connection. {@code clusterUuid} is empty until the sender has joined a cluster. */
+record Handshake(String clusterName, String clusterUuid, NodeAddress sender, String receiverName, Lane lane) {
     static final int MAX_BYTES = 4096;
 
     private static final int MAGIC = 0x54514553;
-    private static final int WIRE_VERSION = 1;
+    private static final int WIRE_VERSION = 2;
 
     static Handshake readFrom(WireReader reader) {
         int magic = reader.readInt();
@@ -22,8 +22,8 @@ record Handshake(String clusterName, String clusterUuid, String nodeName, Endpoi
         return new Handshake(
                 reader.readString(),
                 reader.readString(),
+                new NodeAddress(reader.readString(), reader.readEndpoint()),
                 reader.readString(),
-                reader.readEndpoint(),
                 reader.readEnum(Lane.values()));
     }
 
@@ -33,8 +33,9 @@ record Handshake(String clusterName, String clusterUuid, String nodeName, Endpoi
                 .writeVarInt(WIRE_VERSION)
                 .writeString(clusterName)
                 .writeString(clusterUuid)
-                .writeString(nodeName)
-                .writeEndpoint(endpoint);
+                .writeString(sender.name())
+                .writeEndpoint(sender.endpoint())
+                .writeString(receiverName);
         return new Frame(Frame.Kind.HANDSHAKE, 0, 0, writer.writeEnum(lane));
     }
 
@@ -45,6 +46,6 @@ record Handshake(String clusterName, String clusterUuid, String nodeName, Endpoi
 
     @Override
     public String toString() {
-        return "node [" + nodeName + "] of cluster [" + clusterName + "/" + clusterUuid + "]";
+        return "node [" + sender.name() + "] of cluster [" + clusterName + "/" + clusterUuid + "]";
     }
 }

@@ -82,17 +82,21 @@ final class InboundConnection extends Connection {
     }
 
     private void acceptHandshake(ChannelHandlerContext context, Handshake handshake) {
-        Handshake local = transport.createHandshake(handshake.lane());
-        if (local.isSameCluster(handshake)) {
+        Handshake local = transport.createHandshake(handshake.sender().name(), handshake.lane());
+        boolean isIntendedReceiver = local.sender().name().equals(handshake.receiverName());
+        if (local.isSameCluster(handshake) && isIntendedReceiver) {
             peer = handshake;
             context.channel()
                     .closeFuture()
                     .addListener(closed -> transport.reportDisconnection(
-                            new Disconnection(handshake.endpoint(), handshake.lane(), true)));
+                            new Disconnection(handshake.sender(), handshake.lane(), true)));
             return;
         }
         refused = true;
-        String reason = local + " refuses " + handshake;
+        String reason = local + " refuses " + handshake
+                + (isIntendedReceiver
+                        ? ""
+                        : ", which expected node [" + handshake.receiverName() + "] at this address");
         LOG.warn(reason);
         enqueueFrame(new Frame(Frame.Kind.REFUSAL, 0, 0, new WireWriter().writeString(reason)));
         startWriting(context.channel());
@@ -102,7 +106,7 @@ final class InboundConnection extends Connection {
     /** A response that finds the queue full is discarded, and its request times out. */
     private void sendFrame(Frame frame) {
         Handshake destination = peer;
-        if (destination != null && !Transport.shouldDropFrame(destination.endpoint(), destination.lane(), frame)) {
+        if (destination != null && !Transport.shouldDropFrame(destination.sender(), destination.lane(), frame)) {
             enqueueFrame(frame);
         }
     }

@@ -27,11 +27,11 @@ public final class InboundMessage {
 
     /** Returns the name of the sending node. */
     public String getSender() {
-        return sender.nodeName();
+        return sender.sender().name();
     }
 
     public Endpoint getSenderEndpoint() {
-        return sender.endpoint();
+        return sender.sender().endpoint();
     }
 
     public int getMessageType() {

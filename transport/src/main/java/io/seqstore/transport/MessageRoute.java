@@ -1,6 +1,6 @@
 package io.seqstore.transport;
 
-import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 
 /** The subject of the fault point {@code transport.send}. {@code messageType} is 0 for a ping or a pong. */
-public record MessageRoute(Endpoint destination, Lane lane, int messageType) {}
+public record MessageRoute(NodeAddress destination, Lane lane, int messageType) {}

@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -67,10 +67,10 @@ final class OutboundConnection extends Connection {
     }
 
     /** The closing thread and every requesting thread call this, so a request that races with the close also fails. */
-    void failRequestsIfClosed(Endpoint endpoint) {
+    void failRequestsIfClosed(NodeAddress destination) {
         if (closed) {
-            pendingRequests.failAll(
-                    new TransportException("no response from " + endpoint + ": " + closeReason, hasStartedWriting()));
+            pendingRequests.failAll(new TransportException(
+                    "no response from " + destination + ": " + closeReason, hasStartedWriting()));
         }
     }
 

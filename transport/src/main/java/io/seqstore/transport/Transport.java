@@ -19,6 +19,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
@@ -59,7 +60,7 @@ public final class Transport implements AutoCloseable {
      */
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private record Route(Endpoint endpoint, Lane lane) {}
+    private record Route(NodeAddress destination, Lane lane) {}
 
     private final String clusterName;
     private final String nodeName;
@@ -68,7 +69,7 @@ public final class Transport implements AutoCloseable {
     private final EventLoopGroup sharedGroup;
     private final EventLoopGroup dataGroup;
     private final BusyPolling busyPolling;
-    private final Endpoint localEndpoint;
+    private final NodeAddress localAddress;
     private final AtomicReferenceArray<MessageHandler> handlers = new AtomicReferenceArray<>(256);
     private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
     private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
@@ -118,9 +119,11 @@ public final class Transport implements AutoCloseable {
             throw new IOException(
                     "cannot listen on " + bindEndpoint + " (transport.port): " + bound.cause(), bound.cause());
         }
-        localEndpoint = new Endpoint(
-                NodeSettings.getPublishHost(settings),
-                ((InetSocketAddress) bound.channel().localAddress()).getPort());
+        localAddress = new NodeAddress(
+                nodeName,
+                new Endpoint(
+                        NodeSettings.getPublishHost(settings),
+                        ((InetSocketAddress) bound.channel().localAddress()).getPort()));
         bound.channel().config().setAutoRead(true);
     }
 
@@ -129,9 +132,13 @@ public final class Transport implements AutoCloseable {
         return new Transport(settings, tls);
     }
 
-    /** Returns the endpoint at which other nodes reach this one. Messages to it use no socket. */
+    /** Returns the address at which other nodes reach this one. Messages to it use no socket. */
+    public NodeAddress getLocalAddress() {
+        return localAddress;
+    }
+
     public Endpoint getLocalEndpoint() {
-        return localEndpoint;
+        return localAddress.endpoint();
     }
 
     /** Returns the I/O threads of the DATA lane. */
@@ -161,7 +168,7 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Sends a one-way message and takes ownership of {@code payload}. Returns false if a full queue discarded it. */
-    public boolean send(Endpoint destination, Lane lane, int messageType, WireWriter payload) {
+    public boolean send(NodeAddress destination, Lane lane, int messageType, WireWriter payload) {
         try {
             return sendFrame(destination, lane, new Frame(Frame.Kind.MESSAGE, messageType, 0, payload), null);
         } catch (RejectedExecutionException e) {
@@ -174,7 +181,7 @@ public final class Transport implements AutoCloseable {
      * with {@link TransportException} on a timeout, a closed connection or a full queue.
      */
     public CompletableFuture<WireReader> request(
-            Endpoint destination, Lane lane, int messageType, WireWriter payload, Duration timeout) {
+            NodeAddress destination, Lane lane, int messageType, WireWriter payload, Duration timeout) {
         CompletableFuture<WireReader> response = new CompletableFuture<>();
         Frame frame = new Frame(Frame.Kind.REQUEST, messageType, nextCorrelationId.incrementAndGet(), payload);
         try {
@@ -196,7 +203,7 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Pings on each open connection to {@code destination}, so that a dead one closes before a request needs it. */
-    public void probeConnections(Endpoint destination) {
+    public void probeConnections(NodeAddress destination) {
         for (Lane lane : Lane.values()) {
             OutboundConnection connection = connections.get(new Route(destination, lane));
             if (connection != null) {
@@ -206,7 +213,7 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Returns the bytes that wait to be written to {@code destination} on {@code lane}. */
-    public long getQueuedBytes(Endpoint destination, Lane lane) {
+    public long getQueuedBytes(NodeAddress destination, Lane lane) {
         OutboundConnection connection = connections.get(new Route(destination, lane));
         return connection == null ? 0 : connection.getQueuedBytes();
     }
@@ -227,12 +234,12 @@ public final class Transport implements AutoCloseable {
                 .forEach(connection -> connection.getPendingRequests().failAll(failure));
     }
 
-    static boolean shouldDropFrame(Endpoint destination, Lane lane, Frame frame) {
+    static boolean shouldDropFrame(NodeAddress destination, Lane lane, Frame frame) {
         return FaultPoints.shouldDrop("transport.send", new MessageRoute(destination, lane, frame.messageType()));
     }
 
-    Handshake createHandshake(Lane lane) {
-        return new Handshake(clusterName, clusterUuid, nodeName, localEndpoint, lane);
+    Handshake createHandshake(String receiverName, Lane lane) {
+        return new Handshake(clusterName, clusterUuid, localAddress, receiverName, lane);
     }
 
     void dispatchMessage(InboundMessage message) {
@@ -260,15 +267,16 @@ public final class Transport implements AutoCloseable {
     }
 
     private boolean sendFrame(
-            Endpoint destination, Lane lane, Frame frame, @Nullable CompletableFuture<WireReader> response) {
+            NodeAddress destination, Lane lane, Frame frame, @Nullable CompletableFuture<WireReader> response) {
         OutboundConnection connection =
-                destination.equals(localEndpoint) ? null : getConnection(new Route(destination, lane));
+                destination.equals(localAddress) ? null : getConnection(new Route(destination, lane));
         if (response != null) {
             (connection == null ? localRequests : connection.getPendingRequests())
                     .addRequest(frame.correlationId(), response);
         }
         if (connection == null) {
-            InboundMessage message = new InboundMessage(createHandshake(lane), frame, localRequests::completeRequest);
+            InboundMessage message =
+                    new InboundMessage(createHandshake(nodeName, lane), frame, localRequests::completeRequest);
             (lane == Lane.CONTROL ? controlGroup : localDeliveryLoop).execute(() -> dispatchMessage(message));
             return true;
         }
@@ -306,7 +314,8 @@ public final class Transport implements AutoCloseable {
 
     private OutboundConnection scheduleConnection(Route route) {
         OutboundConnection connection = new OutboundConnection();
-        connection.enqueueFrame(createHandshake(route.lane).toFrame());
+        connection.enqueueFrame(
+                createHandshake(route.destination.name(), route.lane).toFrame());
         long nowNanos = System.nanoTime();
         long intervalNanos = route.lane == Lane.CONTROL ? 0 : RECONNECT_INTERVAL_NANOS;
         long connectNanos =
@@ -321,7 +330,7 @@ public final class Transport implements AutoCloseable {
 
     /** Blocks on the name lookup, which on an I/O thread would delay heartbeats and writes to other peers. */
     private void openChannel(Route route, OutboundConnection connection, EventLoop eventLoop) {
-        Endpoint endpoint = route.endpoint;
+        Endpoint endpoint = route.destination.endpoint();
         InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
         if (address.isUnresolved()) {
             connection.setCloseReason(new UnknownHostException("cannot resolve host [" + endpoint.host() + "]"));
@@ -355,8 +364,8 @@ public final class Transport implements AutoCloseable {
     private void removeConnection(Route route, OutboundConnection connection) {
         connections.remove(route, connection);
         connection.markClosed();
-        connection.failRequestsIfClosed(route.endpoint);
-        reportDisconnection(new Disconnection(route.endpoint, route.lane, false));
+        connection.failRequestsIfClosed(route.destination);
+        reportDisconnection(new Disconnection(route.destination, route.lane, false));
     }
 
     private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> pipelineBuilder) {

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
@@ -65,7 +66,8 @@ class TransportTest {
     void echoesPayloadsOfAllSizesOnEveryLaneAndLocally() throws IOException {
         Transport sender = startTransport("sender");
         Random random = new Random(1);
-        for (Endpoint destination : List.of(startTransport("receiver").getLocalEndpoint(), sender.getLocalEndpoint())) {
+        for (NodeAddress destination :
+                List.of(startTransport("receiver").getLocalAddress(), sender.getLocalAddress())) {
             for (Lane lane : Lane.values()) {
                 List<CompletableFuture<Boolean>> comparisons = new ArrayList<>();
                 for (int index = 0; index < 60; index++) {
@@ -90,7 +92,7 @@ class TransportTest {
                 message ->
                         received.add(message.getSender() + message.getPayload().readVarInt()));
         for (int index = 0; index < 50_000; index++) {
-            sender.send(receiver.getLocalEndpoint(), Lane.DATA, OTHER, new WireWriter().writeVarInt(index));
+            sender.send(receiver.getLocalAddress(), Lane.DATA, OTHER, new WireWriter().writeVarInt(index));
         }
         for (int index = 0; index < 50_000; index++) {
             assertThat(received.poll(60, TimeUnit.SECONDS)).isEqualTo("sender" + index);
@@ -100,9 +102,13 @@ class TransportTest {
     @Test
     void blockedNameLookupDelaysNoOtherConnection() throws Exception {
         Transport sender = startTransport("sender");
-        Endpoint receiver = startTransport("receiver").getLocalEndpoint();
+        NodeAddress receiver = startTransport("receiver").getLocalAddress();
         CompletableFuture<WireReader> unresolved = sender.request(
-                new Endpoint(BlockingResolverProvider.HOST, receiver.port()),
+                new NodeAddress(
+                        "receiver",
+                        new Endpoint(
+                                BlockingResolverProvider.HOST,
+                                receiver.endpoint().port())),
                 Lane.CONTROL,
                 ECHO,
                 new WireWriter(),
@@ -130,12 +136,12 @@ class TransportTest {
                 throw StoreException.ofIndexNotFound("logs");
             }
         });
-        Endpoint endpoint = receiver.getLocalEndpoint();
-        assertThat(getFailure(sender.request(endpoint, Lane.DATA, OTHER, new WireWriter().writeBoolean(true), TIMEOUT))
+        NodeAddress address = receiver.getLocalAddress();
+        assertThat(getFailure(sender.request(address, Lane.DATA, OTHER, new WireWriter().writeBoolean(true), TIMEOUT))
                         .getStatus())
                 .isEqualTo(404);
         assertThat(getFailure(sender.request(
-                        endpoint, Lane.DATA, OTHER, new WireWriter().writeBoolean(false), Duration.ofMillis(50))))
+                        address, Lane.DATA, OTHER, new WireWriter().writeBoolean(false), Duration.ofMillis(50))))
                 .hasMessageContaining("within 50 ms");
     }
 
@@ -143,22 +149,21 @@ class TransportTest {
     void tellsALostRequestFromOneThatWasNeverSent() throws Exception {
         Transport sender = startTransport("sender");
         Transport receiver = startTransport("receiver");
-        Endpoint endpoint = receiver.getLocalEndpoint();
+        NodeAddress address = receiver.getLocalAddress();
         CountDownLatch received = new CountDownLatch(1);
         receiver.registerHandler(OTHER, message -> received.countDown());
         BlockingQueue<Disconnection> disconnections = new LinkedBlockingQueue<>();
         sender.addDisconnectListener(disconnections::add);
 
-        CompletableFuture<WireReader> unanswered =
-                sender.request(endpoint, Lane.DATA, OTHER, new WireWriter(), TIMEOUT);
+        CompletableFuture<WireReader> unanswered = sender.request(address, Lane.DATA, OTHER, new WireWriter(), TIMEOUT);
         assertThat(received.await(60, TimeUnit.SECONDS)).isTrue();
         receiver.close();
 
         assertThat(((TransportException) getFailure(unanswered)).isPossiblyDelivered())
                 .isTrue();
-        assertThat(disconnections.poll(60, TimeUnit.SECONDS)).isEqualTo(new Disconnection(endpoint, Lane.DATA, false));
+        assertThat(disconnections.poll(60, TimeUnit.SECONDS)).isEqualTo(new Disconnection(address, Lane.DATA, false));
         assertThat(((TransportException)
-                                getFailure(sender.request(endpoint, Lane.DATA, OTHER, new WireWriter(), TIMEOUT)))
+                                getFailure(sender.request(address, Lane.DATA, OTHER, new WireWriter(), TIMEOUT)))
                         .isPossiblyDelivered())
                 .isFalse();
     }
@@ -170,8 +175,20 @@ class TransportTest {
         sender.setClusterUuid("first");
         receiver.setClusterUuid("second");
         assertThat(getFailure(sender.request(
-                        receiver.getLocalEndpoint(), Lane.CONTROL, ECHO, new WireWriter().writeString("x"), TIMEOUT)))
+                        receiver.getLocalAddress(), Lane.CONTROL, ECHO, new WireWriter().writeString("x"), TIMEOUT)))
                 .hasMessageContaining("refuses node [sender]");
+    }
+
+    @Test
+    void refusesAConnectionThatWasMeantForAnotherNode() throws IOException {
+        Transport sender = startTransport("sender");
+        for (Transport listener : List.of(startTransport("receiver"), sender)) {
+            NodeAddress previousOwner = new NodeAddress("previous", listener.getLocalEndpoint());
+            assertThat(getFailure(sender.request(
+                            previousOwner, Lane.CONTROL, ECHO, new WireWriter().writeString("x"), TIMEOUT)))
+                    .hasMessageContaining("node [" + listener.getLocalAddress().name() + "]")
+                    .hasMessageContaining("expected node [previous]");
+        }
     }
 
     @Test
@@ -180,13 +197,14 @@ class TransportTest {
         BlockingQueue<Disconnection> disconnections = new LinkedBlockingQueue<>();
         sender.addDisconnectListener(disconnections::add);
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Endpoint endpoint = new Endpoint(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
-            sender.send(endpoint, Lane.DATA, OTHER, new WireWriter());
+            NodeAddress address = new NodeAddress(
+                    "receiver", new Endpoint(listener.getInetAddress().getHostAddress(), listener.getLocalPort()));
+            sender.send(address, Lane.DATA, OTHER, new WireWriter());
             try (Socket peer = listener.accept()) {
                 answerUntilIdle(peer);
                 assertThat(disconnections).isEmpty();
 
-                sender.probeConnections(endpoint);
+                sender.probeConnections(address);
 
                 // A restarted host resets the connection once it receives a byte on it.
                 peer.setSoTimeout((int) TIMEOUT.toMillis());
@@ -194,7 +212,7 @@ class TransportTest {
                 peer.setSoLinger(true, 0);
             }
             assertThat(disconnections.poll(60, TimeUnit.SECONDS))
-                    .isEqualTo(new Disconnection(endpoint, Lane.DATA, false));
+                    .isEqualTo(new Disconnection(address, Lane.DATA, false));
         }
     }
 

@@ -93,6 +93,10 @@ public record AssignedCopy(
     }
 
     public static AssignedCopy readFrom(WireReader reader) {
+        return reader.readRecord(AssignedCopy::readFields);
+    }
+
+    private static AssignedCopy readFields(WireReader reader) {
         long copyId = reader.readVarLong();
         String nodeName = reader.readString().intern();
         long replacedCopyId = reader.readVarLong();
@@ -112,6 +116,10 @@ public record AssignedCopy(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeVarLong(copyId).writeString(nodeName).writeVarLong(replacedCopyId);
         writer.writeBoolean(retiring).writeBoolean(failed);
         writer.writeVarLong(outOfSyncSinceMillis)

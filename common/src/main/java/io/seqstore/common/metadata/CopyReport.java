@@ -24,6 +24,10 @@ public record CopyReport(
         long maxSeqNo,
         long globalCheckpoint) {
     public static CopyReport readFrom(WireReader reader) {
+        return reader.readRecord(CopyReport::readFields);
+    }
+
+    private static CopyReport readFields(WireReader reader) {
         return new CopyReport(
                 reader.readShardId(),
                 reader.readString().intern(),
@@ -36,6 +40,10 @@ public record CopyReport(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeShardId(shardId).writeString(nodeName).writeVarLong(incarnation);
         writer.writeVarLong(inSyncVersion).writeBoolean(usable).writeVarLong(term);
         writer.writeSignedVarLong(maxSeqNo).writeSignedVarLong(globalCheckpoint);

@@ -24,6 +24,10 @@ public record InSyncRequest(
     }
 
     public static InSyncRequest readFrom(WireReader reader) {
+        return reader.readRecord(InSyncRequest::readFields);
+    }
+
+    private static InSyncRequest readFields(WireReader reader) {
         return new InSyncRequest(
                 reader.readShardId(),
                 reader.readVarLong(),
@@ -33,6 +37,10 @@ public record InSyncRequest(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeShardId(shardId).writeVarLong(primaryTerm).writeVarLong(inSyncVersion);
         writer.writeCollection(inSyncCopies, InSyncCopy::writeTo).writeOptionalString(successorNode);
     }

@@ -37,6 +37,10 @@ public record IndexMetadata(
     }
 
     public static IndexMetadata readFrom(WireReader reader) {
+        return reader.readRecord(IndexMetadata::readFields);
+    }
+
+    private static IndexMetadata readFields(WireReader reader) {
         return new IndexMetadata(
                 reader.readVarLong(),
                 reader.readString(),
@@ -46,6 +50,10 @@ public record IndexMetadata(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeVarLong(indexId).writeString(name).writeVarLong(creationTimeMillis);
         settings.writeTo(writer);
         writer.writeCollection(mappings, MappingVersion::writeTo);

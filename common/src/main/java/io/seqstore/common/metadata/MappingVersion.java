@@ -19,10 +19,18 @@ public record MappingVersion(String mappingJson, int fieldLimit) {
     }
 
     static MappingVersion readFrom(WireReader reader) {
+        return reader.readRecord(MappingVersion::readFields);
+    }
+
+    private static MappingVersion readFields(WireReader reader) {
         return new MappingVersion(reader.readString(), reader.readVarInt());
     }
 
     void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeString(mappingJson).writeVarInt(fieldLimit);
     }
 }

@@ -19,6 +19,10 @@ public record MetadataDelta(
         List<MetadataEntry> changedEntries,
         List<EntryKey> deletedEntries) {
     public static MetadataDelta readFrom(WireReader reader) {
+        return reader.readRecord(MetadataDelta::readFields);
+    }
+
+    private static MetadataDelta readFields(WireReader reader) {
         return new MetadataDelta(
                 reader.readVarLong(),
                 reader.readVarLong(),
@@ -33,6 +37,10 @@ public record MetadataDelta(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeVarLong(baseVersion).writeVarLong(version).writeString(clusterUuid);
         writer.writeCollection(changedNodes, NodeMetadata::writeTo);
         writer.writeCollection(deletedNodes, (name, output) -> output.writeString(name));

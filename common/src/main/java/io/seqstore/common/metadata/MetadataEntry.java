@@ -20,10 +20,18 @@ public record MetadataEntry(EntryKey key, long version, String json) {
     }
 
     public static MetadataEntry readFrom(WireReader reader) {
+        return reader.readRecord(MetadataEntry::readFields);
+    }
+
+    private static MetadataEntry readFields(WireReader reader) {
         return new MetadataEntry(EntryKey.readFrom(reader), reader.readVarLong(), reader.readString());
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         key.writeTo(writer);
         writer.writeVarLong(version).writeString(json);
     }

@@ -18,6 +18,10 @@ public record NodeDescriptor(
         boolean hasControllerRole,
         boolean hasDataRole) {
     public static NodeDescriptor readFrom(WireReader reader) {
+        return reader.readRecord(NodeDescriptor::readFields);
+    }
+
+    private static NodeDescriptor readFields(WireReader reader) {
         return new NodeDescriptor(
                 reader.readString().intern(),
                 reader.readString().intern(),
@@ -29,6 +33,10 @@ public record NodeDescriptor(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeString(name).writeString(rack).writeString(hostId);
         writer.writeEndpoint(transportEndpoint).writeEndpoint(httpEndpoint);
         writer.writeBoolean(hasControllerRole).writeBoolean(hasDataRole);

@@ -1,6 +1,7 @@
 package io.seqstore.common.metadata;
 
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
@@ -36,6 +37,10 @@ public record NodeMetadata(
 
     public Endpoint transportEndpoint() {
         return descriptor.transportEndpoint();
+    }
+
+    public NodeAddress getAddress() {
+        return new NodeAddress(descriptor.name(), descriptor.transportEndpoint());
     }
 
     public boolean isLive() {
@@ -96,6 +101,10 @@ public record NodeMetadata(
     }
 
     public static NodeMetadata readFrom(WireReader reader) {
+        return reader.readRecord(NodeMetadata::readFields);
+    }
+
+    private static NodeMetadata readFields(WireReader reader) {
         NodeDescriptor descriptor = NodeDescriptor.readFrom(reader);
         long incarnation = reader.readVarLong();
         long oldestTrustedIncarnation = reader.readVarLong();
@@ -114,6 +123,10 @@ public record NodeMetadata(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         descriptor.writeTo(writer);
         writer.writeVarLong(incarnation).writeVarLong(oldestTrustedIncarnation).writeEnum(state);
         writer.writeVarLong(stateSinceMillis)

@@ -127,6 +127,10 @@ public record ShardMetadata(
     }
 
     public static ShardMetadata readFrom(WireReader reader) {
+        return reader.readRecord(ShardMetadata::readFields);
+    }
+
+    private static ShardMetadata readFields(WireReader reader) {
         return new ShardMetadata(
                 reader.readShardId(),
                 reader.readVarLong(),
@@ -139,6 +143,10 @@ public record ShardMetadata(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeShardId(shardId).writeVarLong(primaryTerm).writeOptionalString(primaryNode);
         writer.writeVarLong(inSyncVersion).writeVarLong(historyId);
         writer.writeCollection(inSyncCopies, InSyncCopy::writeTo);

@@ -1,5 +1,6 @@
 package io.seqstore.common.settings;
 
+import io.seqstore.common.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -19,8 +20,8 @@ public final class NodeSettings {
     public static final Setting<String> NETWORK_PUBLISH_HOST = Setting.ofString("network.publish_host", "");
     public static final Setting<Integer> HTTP_PORT = Setting.ofInt("http.port", 9200, 0, 65535);
     public static final Setting<Integer> TRANSPORT_PORT = Setting.ofInt("transport.port", 9300, 0, 65534);
-    public static final Setting<List<ControllerAddress>> CLUSTER_CONTROLLERS =
-            Setting.ofList("cluster.controllers", "", ControllerAddress::parse);
+    public static final Setting<List<NodeAddress>> CLUSTER_CONTROLLERS =
+            Setting.ofList("cluster.controllers", "", NodeAddress::parse);
     public static final Setting<Boolean> SECURITY_ENABLED = Setting.ofBoolean("security.enabled", false);
 
     public static final List<Setting<?>> ALL = List.of(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the output of {@link WireWriter}. Malformed input throws {@link CorruptDataException}. Not thread-safe. */
 public final class WireReader {
     private final byte[] buffer;
-    private final int limit;
+    private int limit;
     private int position;
 
     public WireReader(byte[] buffer) {
@@ -119,6 +119,23 @@ public final class WireReader {
             elements.add(decoder.apply(this));
         }
         return elements;
+    }
+
+    /**
+     * Reads the output of {@link WireWriter#writeRecord}, and skips the trailing fields that {@code decoder} leaves unread.
+     * During the call, {@link #hasRemaining} refers to the record, so it tells whether an optional last field is present.
+     */
+    public <T> T readRecord(Function<WireReader, T> decoder) {
+        int fieldBytes = readVarInt();
+        requireRemaining(fieldBytes);
+        int enclosingLimit = limit;
+        limit = position + fieldBytes;
+        try {
+            return decoder.apply(this);
+        } finally {
+            position = limit;
+            limit = enclosingLimit;
+        }
     }
 
     /** Consumes {@code byteCount} bytes and returns their offset in {@link #getBuffer}. */

@@ -8,6 +8,7 @@ import io.seqstore.common.StoreException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes values into a growing array. Fixed-width integers are little-endian. Not thread-safe. */
@@ -115,6 +116,26 @@ public final class WireWriter {
         for (T element : elements) {
             encoder.accept(element, this);
         }
+        return this;
+    }
+
+    /**
+     * Writes the fields that {@code encoder} produces behind their length, so that a later release can append a field. The
+     * length takes one byte up to 127 bytes of fields; longer fields are moved once to make room for it.
+     */
+    public WireWriter writeRecord(Consumer<WireWriter> encoder) {
+        int lengthOffset = reserveBytes(1);
+        encoder.accept(this);
+        int fieldBytes = length - lengthOffset - 1;
+        int extraBytes = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(fieldBytes | 1)) / 7;
+        if (extraBytes > 0) {
+            reserveBytes(extraBytes);
+            System.arraycopy(buffer, lengthOffset + 1, buffer, lengthOffset + 1 + extraBytes, fieldBytes);
+        }
+        int endOffset = length;
+        length = lengthOffset;
+        writeVarInt(fieldBytes);
+        length = endOffset;
         return this;
     }
 

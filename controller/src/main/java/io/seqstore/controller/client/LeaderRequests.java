@@ -1,7 +1,7 @@
 package io.seqstore.controller.client;
 
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.MessageTypes;
@@ -29,7 +29,7 @@ public final class LeaderRequests {
     private final Transport transport;
     private final ScheduledExecutorService executor;
     private final Set<Request> pendingRequests = ConcurrentHashMap.newKeySet();
-    private volatile @Nullable ControllerAddress leader;
+    private volatile @Nullable NodeAddress leader;
     private long leaderTerm;
 
     public LeaderRequests(Transport transport, ScheduledExecutorService executor) {
@@ -37,7 +37,7 @@ public final class LeaderRequests {
         this.executor = executor;
     }
 
-    public @Nullable ControllerAddress getLeader() {
+    public @Nullable NodeAddress getLeader() {
         return leader;
     }
 
@@ -75,7 +75,7 @@ public final class LeaderRequests {
         return leaderTerm;
     }
 
-    void setLeader(ControllerAddress controller, long term) {
+    void setLeader(NodeAddress controller, long term) {
         if (term != leaderTerm || !controller.equals(leader)) {
             leader = controller;
             leaderTerm = term;
@@ -84,14 +84,14 @@ public final class LeaderRequests {
     }
 
     private void sendAttempt(Request request, long term) {
-        ControllerAddress destination = leader;
+        NodeAddress destination = leader;
         if (destination == null || term != leaderTerm || request.response.isDone()) {
             return;
         }
         WireWriter payload =
                 new WireWriter(request.payload.length).writeRawBytes(request.payload, 0, request.payload.length);
         transport
-                .request(destination.endpoint(), Lane.CONTROL, request.messageType, payload, ATTEMPT_TIMEOUT)
+                .request(destination, Lane.CONTROL, request.messageType, payload, ATTEMPT_TIMEOUT)
                 .whenCompleteAsync(
                         (response, failure) -> {
                             if (failure == null) {

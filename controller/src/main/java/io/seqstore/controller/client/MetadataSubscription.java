@@ -1,10 +1,10 @@
 package io.seqstore.controller.client;
 
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
-import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControllerMembership;
@@ -45,14 +45,14 @@ public final class MetadataSubscription {
     private final Transport transport;
     private final ScheduledExecutorService executor;
     private final LeaderRequests leaderRequests;
-    private final List<ControllerAddress> configuredControllers;
+    private final List<NodeAddress> configuredControllers;
     private final WitnessStore witnessStore;
     private final List<BiConsumer<ClusterMetadata, MetadataDelta>> listeners = new ArrayList<>();
     private final Set<Runnable> waiters = ConcurrentHashMap.newKeySet();
-    private final Set<ControllerAddress> polledControllers = new HashSet<>();
-    private final Set<ControllerAddress> unreachableControllers = ConcurrentHashMap.newKeySet();
-    private final Map<ControllerAddress, List<ControllerAddress>> reportedVoters = new HashMap<>();
-    private volatile List<ControllerAddress> controllers;
+    private final Set<NodeAddress> polledControllers = new HashSet<>();
+    private final Set<NodeAddress> unreachableControllers = ConcurrentHashMap.newKeySet();
+    private final Map<NodeAddress, List<NodeAddress>> reportedVoters = new HashMap<>();
+    private volatile List<NodeAddress> controllers;
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private long nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS / 5;
 
@@ -60,7 +60,7 @@ public final class MetadataSubscription {
             Transport transport,
             ScheduledExecutorService executor,
             LeaderRequests leaderRequests,
-            List<ControllerAddress> configuredControllers,
+            List<NodeAddress> configuredControllers,
             WitnessStore witnessStore) {
         this.transport = transport;
         this.executor = executor;
@@ -78,7 +78,7 @@ public final class MetadataSubscription {
     }
 
     /** Omits the controllers that wait for the retry of a poll, so that only the polls try to reconnect. */
-    public List<ControllerAddress> getReachableControllers() {
+    public List<NodeAddress> getReachableControllers() {
         return controllers.stream()
                 .filter(controller -> !unreachableControllers.contains(controller))
                 .toList();
@@ -104,11 +104,11 @@ public final class MetadataSubscription {
 
     /** Polls the configured controllers and those that the metadata or a controller lists. Runs on the executor. */
     public void pollControllers() {
-        Map<String, ControllerAddress> byName = new TreeMap<>();
+        Map<String, NodeAddress> byName = new TreeMap<>();
         reportedVoters.values().stream().flatMap(List::stream).forEach(voter -> byName.put(voter.name(), voter));
         for (NodeMetadata node : metadata.getNodes()) {
             if (node.descriptor().hasControllerRole()) {
-                byName.put(node.name(), new ControllerAddress(node.name(), node.transportEndpoint()));
+                byName.put(node.name(), node.getAddress());
             }
         }
         configuredControllers.forEach(controller -> byName.put(controller.name(), controller));
@@ -116,7 +116,7 @@ public final class MetadataSubscription {
         controllers.stream().filter(polledControllers::add).forEach(controller -> sendPoll(controller, 0));
     }
 
-    private void sendPoll(ControllerAddress controller, long failureCount) {
+    private void sendPoll(NodeAddress controller, long failureCount) {
         unreachableControllers.remove(controller);
         if (!controllers.contains(controller)) {
             polledControllers.remove(controller);
@@ -125,7 +125,7 @@ public final class MetadataSubscription {
         MetadataPoll poll =
                 new MetadataPoll(witnessStore.getWitness(), metadata.getVersion(), leaderRequests.getLeaderTerm());
         transport
-                .request(controller.endpoint(), Lane.CONTROL, MessageTypes.POLL_METADATA, poll.encode(), POLL_TIMEOUT)
+                .request(controller, Lane.CONTROL, MessageTypes.POLL_METADATA, poll.encode(), POLL_TIMEOUT)
                 .thenAcceptAsync(response -> handleResponse(controller, response), executor)
                 .whenCompleteAsync(
                         (ignored, failure) -> {
@@ -138,7 +138,7 @@ public final class MetadataSubscription {
                         executor);
     }
 
-    private void retryPoll(ControllerAddress controller, long failureCount, StoreException failure) {
+    private void retryPoll(NodeAddress controller, long failureCount, StoreException failure) {
         reportedVoters.remove(controller);
         boolean unreachable = failure.getStatus() == 503;
         if ((!unreachable || metadata.getVersion() == 0) && System.nanoTime() - nextWarningNanos >= 0) {
@@ -155,7 +155,7 @@ public final class MetadataSubscription {
         executor.schedule(() -> sendPoll(controller, failureCount), delayMillis, TimeUnit.MILLISECONDS);
     }
 
-    private void handleResponse(ControllerAddress controller, WireReader response) {
+    private void handleResponse(NodeAddress controller, WireReader response) {
         long leaderTerm = response.readVarLong();
         if (leaderTerm == 0) {
             reportedVoters.put(controller, ControllerMembership.readVoters(response));
@@ -206,7 +206,7 @@ public final class MetadataSubscription {
     private void publishMetadata(ClusterMetadata updated, MetadataDelta delta) {
         metadata = updated;
         // A power loss closes no socket, and an idle connection sends nothing.
-        delta.changedNodes().forEach(node -> transport.probeConnections(node.transportEndpoint()));
+        delta.changedNodes().forEach(node -> transport.probeConnections(node.getAddress()));
         if (!delta.changedNodes().isEmpty() || !delta.deletedNodes().isEmpty()) {
             pollControllers();
         }

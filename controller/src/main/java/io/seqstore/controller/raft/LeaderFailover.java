@@ -1,6 +1,6 @@
 package io.seqstore.controller.raft;
 
-import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.util.List;
@@ -93,7 +93,7 @@ final class LeaderFailover {
     /** When a majority has lost the leader, only its member with the most advanced log stands, so the vote is not split. */
     private void attemptElection(String leaderName, int remainingAttempts, ScheduledExecutorService executor) {
         Map<String, VoterStatus> statuses = new ConcurrentHashMap<>();
-        List<ControllerAddress> followers = member.getOtherVoters().stream()
+        List<NodeAddress> followers = member.getOtherVoters().stream()
                 .filter(voter -> !voter.name().equals(leaderName))
                 .toList();
         VoterStatus.requestAll(transport, followers, statuses::put)

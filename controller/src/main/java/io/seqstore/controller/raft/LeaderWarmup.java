@@ -1,6 +1,6 @@
 package io.seqstore.controller.raft;
 
-import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.RuntimeFile;
@@ -92,8 +92,8 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
     }
 
     private RaftMember openMember(String name) throws IOException {
-        List<ControllerAddress> voters = VOTER_NAMES.stream()
-                .map(voterName -> new ControllerAddress(voterName, transport.getLocalEndpoint()))
+        List<NodeAddress> voters = VOTER_NAMES.stream()
+                .map(voterName -> new NodeAddress(voterName, transport.getLocalEndpoint()))
                 .toList();
         RaftOptions options = new RaftOptions(
                 name, directory.resolve(name), directory, voters, Duration.ZERO, RaftOptions.DEFAULT_SNAPSHOT_INTERVAL);
@@ -107,7 +107,7 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
         return member;
     }
 
-    private CompletableFuture<byte[]> deliverRequest(ControllerAddress voter, int messageType, byte[] request) {
+    private CompletableFuture<byte[]> deliverRequest(NodeAddress voter, int messageType, byte[] request) {
         RaftMember receiver = membersByName.get(voter.name());
         try {
             if (receiver == null) {

@@ -177,7 +177,7 @@ final class MetadataRecovery {
         waitForAll(metadata.getNodes().stream()
                 .map(node -> transport
                         .request(
-                                node.transportEndpoint(),
+                                node.getAddress(),
                                 Lane.CONTROL,
                                 MessageTypes.READ_WITNESS,
                                 new WireWriter(0),
@@ -197,8 +197,7 @@ final class MetadataRecovery {
             if (command != null) {
                 approval.writeLong(command.acceptanceId());
             }
-            return transport.request(
-                    voter.endpoint(), Lane.CONTROL, MessageTypes.APPROVE_RECOVERY, approval, REQUEST_TIMEOUT);
+            return transport.request(voter, Lane.CONTROL, MessageTypes.APPROVE_RECOVERY, approval, REQUEST_TIMEOUT);
         }));
     }
 

@@ -1,7 +1,7 @@
 package io.seqstore.controller.raft;
 
 import io.seqstore.common.Endpoint;
-import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
@@ -228,20 +228,20 @@ final class RaftMember implements AutoCloseable {
         return snapshot != null && snapshot.getIndex() > logEntry.getIndex() ? snapshot.getTermIndex() : logEntry;
     }
 
-    List<ControllerAddress> getVoters() {
+    List<NodeAddress> getVoters() {
         Collection<RaftPeer> peers = division.getRaftConf().getAllPeers();
         if (peers.isEmpty()) {
             return options.initialVoters();
         }
         return peers.stream()
-                .map(peer -> new ControllerAddress(
+                .map(peer -> new NodeAddress(
                         peer.getId().toString(),
                         knownEndpoints.getOrDefault(peer.getId().toString(), Endpoint.parse(peer.getAddress()))))
-                .sorted(Comparator.comparing(ControllerAddress::name))
+                .sorted(Comparator.comparing(NodeAddress::name))
                 .toList();
     }
 
-    List<ControllerAddress> getOtherVoters() {
+    List<NodeAddress> getOtherVoters() {
         return getVoters().stream()
                 .filter(voter -> !voter.name().equals(options.nodeName()))
                 .toList();
@@ -254,7 +254,7 @@ final class RaftMember implements AutoCloseable {
                 ? endpoint
                 : getVoters().stream()
                         .filter(voter -> voter.name().equals(voterName))
-                        .map(ControllerAddress::endpoint)
+                        .map(NodeAddress::endpoint)
                         .findAny()
                         .orElse(null);
     }
@@ -274,7 +274,7 @@ final class RaftMember implements AutoCloseable {
                 .build());
     }
 
-    CompletableFuture<RaftClientReply> setVoters(List<ControllerAddress> voters) throws IOException {
+    CompletableFuture<RaftClientReply> setVoters(List<NodeAddress> voters) throws IOException {
         return server.setConfigurationAsync(new SetConfigurationRequest(
                 clientId, peerId, GROUP_ID, CallId.getAndIncrement(), registerPeers(voters)));
     }
@@ -324,7 +324,7 @@ final class RaftMember implements AutoCloseable {
         server.close();
     }
 
-    private List<RaftPeer> registerPeers(List<ControllerAddress> voters) {
+    private List<RaftPeer> registerPeers(List<NodeAddress> voters) {
         voters.forEach(voter -> knownEndpoints.put(voter.name(), voter.endpoint()));
         return voters.stream()
                 .map(voter -> RaftPeer.newBuilder()

@@ -1,7 +1,7 @@
 package io.seqstore.controller.raft;
 
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ClusterWitness;
@@ -140,12 +140,12 @@ public final class RaftNode implements AutoCloseable {
         return recovery.getAcceptedLoss();
     }
 
-    public List<ControllerAddress> getVoters() {
+    public List<NodeAddress> getVoters() {
         return getMember().getVoters();
     }
 
     /** Returns no voter while Ratis is being reopened. */
-    public List<ControllerAddress> findVoters() {
+    public List<NodeAddress> findVoters() {
         RaftMember current = member;
         return current == null ? List.of() : current.getVoters();
     }
@@ -159,7 +159,7 @@ public final class RaftNode implements AutoCloseable {
 
     /** Completes once a majority is still in {@code term}, so that no later leader existed at the time of this call. */
     public CompletableFuture<?> confirmLeadership(long term) {
-        List<ControllerAddress> otherVoters = getMember().getOtherVoters();
+        List<NodeAddress> otherVoters = getMember().getOtherVoters();
         AtomicInteger missingCount = new AtomicInteger((otherVoters.size() + 1) / 2);
         CompletableFuture<Long> confirmed =
                 otherVoters.isEmpty() ? CompletableFuture.completedFuture(term) : new CompletableFuture<>();
@@ -178,7 +178,7 @@ public final class RaftNode implements AutoCloseable {
         return confirmed;
     }
 
-    public CompletableFuture<?> setVoters(List<ControllerAddress> voters) {
+    public CompletableFuture<?> setVoters(List<NodeAddress> voters) {
         return callMember(current -> current.setVoters(voters));
     }
 
@@ -249,9 +249,8 @@ public final class RaftNode implements AutoCloseable {
     private void updateGate(RaftMember current) throws IOException {
         RejoinGate gate = current.getGate();
         if (!gate.isOpen()) {
-            List<ControllerAddress> otherVoters = current.getOtherVoters();
-            Set<String> names =
-                    otherVoters.stream().map(ControllerAddress::name).collect(Collectors.toSet());
+            List<NodeAddress> otherVoters = current.getOtherVoters();
+            Set<String> names = otherVoters.stream().map(NodeAddress::name).collect(Collectors.toSet());
             boolean timedOut =
                     ++tickCount * TICK_MILLIS > options.rejoinTimeout().toMillis()
                             && !options.rejoinTimeout().isNegative();

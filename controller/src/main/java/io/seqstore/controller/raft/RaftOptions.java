@@ -1,6 +1,6 @@
 package io.seqstore.controller.raft;
 
-import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +23,7 @@ public record RaftOptions(
         String nodeName,
         Path dataDirectory,
         Path runtimeDirectory,
-        List<ControllerAddress> initialVoters,
+        List<NodeAddress> initialVoters,
         Duration rejoinTimeout,
         int snapshotInterval) {
     public static final int ENTRY_FORMAT_VERSION = 1;

@@ -1,7 +1,7 @@
 package io.seqstore.controller.raft;
 
 import io.seqstore.common.Endpoint;
-import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.MessageTypes;
@@ -41,16 +41,12 @@ final class TransportRpc implements RaftServerRpc {
 
     /** Delivers an encoded request to another voter, and completes with its encoded reply. */
     interface Sender {
-        CompletableFuture<byte[]> sendRequest(ControllerAddress voter, int messageType, byte[] request);
+        CompletableFuture<byte[]> sendRequest(NodeAddress voter, int messageType, byte[] request);
 
         static Sender of(Transport transport) {
             return (voter, messageType, request) -> transport
                     .request(
-                            voter.endpoint(),
-                            Lane.CONTROL,
-                            messageType,
-                            new WireWriter().writeByteArray(request),
-                            REQUEST_TIMEOUT)
+                            voter, Lane.CONTROL, messageType, new WireWriter().writeByteArray(request), REQUEST_TIMEOUT)
                     .thenApply(WireReader::readByteArray);
         }
     }
@@ -134,7 +130,7 @@ final class TransportRpc implements RaftServerRpc {
         return appender;
     }
 
-    boolean hasAppenderStopped(ControllerAddress follower) {
+    boolean hasAppenderStopped(NodeAddress follower) {
         LogAppender appender = appenders.get(follower.name());
         return appender != null && !appender.isRunning();
     }
@@ -201,7 +197,7 @@ final class TransportRpc implements RaftServerRpc {
         }
         member.recordProgress();
         try {
-            return sender.sendRequest(new ControllerAddress(voterName, endpoint), messageType, request.toByteArray())
+            return sender.sendRequest(new NodeAddress(voterName, endpoint), messageType, request.toByteArray())
                     .get();
         } catch (ExecutionException e) {
             throw new IOException(e);

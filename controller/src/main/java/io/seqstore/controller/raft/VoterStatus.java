@@ -1,6 +1,6 @@
 package io.seqstore.controller.raft;
 
-import io.seqstore.common.settings.ControllerAddress;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.MessageTypes;
@@ -31,15 +31,10 @@ record VoterStatus(
 
     /** Passes each answer to {@code consumer} with the voter's name, and completes when every request has ended. */
     static CompletableFuture<?> requestAll(
-            Transport transport, List<ControllerAddress> voters, BiConsumer<String, VoterStatus> consumer) {
+            Transport transport, List<NodeAddress> voters, BiConsumer<String, VoterStatus> consumer) {
         return CompletableFuture.allOf(voters.stream()
                 .map(voter -> transport
-                        .request(
-                                voter.endpoint(),
-                                Lane.CONTROL,
-                                MessageTypes.RAFT_STATUS,
-                                new WireWriter(0),
-                                REQUEST_TIMEOUT)
+                        .request(voter, Lane.CONTROL, MessageTypes.RAFT_STATUS, new WireWriter(0), REQUEST_TIMEOUT)
                         .thenAccept(response -> consumer.accept(voter.name(), readFrom(response))))
                 .toArray(CompletableFuture[]::new));
     }

@@ -1,8 +1,8 @@
 package io.seqstore.controller.server;
 
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
-import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MetadataPoll;
@@ -72,7 +72,7 @@ public final class MetadataPublisher {
         }
     }
 
-    public void expirePolls(List<ControllerAddress> voters) {
+    public void expirePolls(List<NodeAddress> voters) {
         long nowNanos = System.nanoTime();
         pollsByNode.values().removeIf(open -> {
             boolean expired = nowNanos - open.expiryNanos >= 0;

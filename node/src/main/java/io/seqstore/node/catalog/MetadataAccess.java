@@ -182,7 +182,7 @@ public final class MetadataAccess {
     private List<NodeMetadata> listPeers(Predicate<NodeMetadata> filter) {
         return getMetadata().getNodes().stream()
                 .filter(filter)
-                .filter(node -> !node.transportEndpoint().equals(transport.getLocalEndpoint()))
+                .filter(node -> !node.getAddress().equals(transport.getLocalAddress()))
                 .toList();
     }
 
@@ -199,7 +199,7 @@ public final class MetadataAccess {
                 peers,
                 peer -> transport
                         .request(
-                                peer.transportEndpoint(),
+                                peer.getAddress(),
                                 Lane.SEARCH,
                                 WAIT_FOR_VERSION_MESSAGE,
                                 new WireWriter().writeVarLong(minimumVersion),

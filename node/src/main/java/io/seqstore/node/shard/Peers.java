@@ -50,7 +50,7 @@ public final class Peers {
     public void sendMessage(String nodeName, Lane lane, int messageType, WireWriter payload) {
         NodeMetadata node = getMetadata().findNode(nodeName);
         if (node != null) {
-            transport.send(node.transportEndpoint(), lane, messageType, payload);
+            transport.send(node.getAddress(), lane, messageType, payload);
         }
     }
 
@@ -60,6 +60,6 @@ public final class Peers {
         return node == null
                 ? CompletableFuture.failedFuture(
                         StoreException.ofUnavailableShard("node [" + nodeName + "] is not registered"))
-                : transport.request(node.transportEndpoint(), lane, messageType, payload, timeout);
+                : transport.request(node.getAddress(), lane, messageType, payload, timeout);
     }
 }

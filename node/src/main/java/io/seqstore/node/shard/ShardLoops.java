@@ -67,7 +67,7 @@ public final class ShardLoops {
             return;
         }
         for (NodeMetadata node : peers.getMetadata().getNodes()) {
-            if (node.transportEndpoint().equals(disconnection.endpoint())) {
+            if (node.getAddress().equals(disconnection.peer())) {
                 notifyHosts(host -> host.onPeerDisconnected(node.name()));
             }
         }

@@ -3,12 +3,12 @@ package io.seqstore.rest.allocation;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.common.settings.ControllerAddress;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.NodeSelector;
@@ -109,7 +109,7 @@ public final class AllocationEndpoints {
                         throw StoreException.ofIllegalArgument(
                                 "node [" + node.name() + "] is not a live node with the controller role");
                     }
-                    return controller.changeVoters(new ControllerAddress(node.name(), node.transportEndpoint()), null);
+                    return controller.changeVoters(node.getAddress(), null);
                 })
                 .thenApply(this::renderMembership);
     }
@@ -117,7 +117,7 @@ public final class AllocationEndpoints {
     private RestResponse renderMembership(ControllerMembership membership) {
         ObjectNode body = Json.MAPPER.createObjectNode().put("leader", membership.leaderName());
         ArrayNode voters = body.putArray("controllers");
-        for (ControllerAddress voter : membership.voters()) {
+        for (NodeAddress voter : membership.voters()) {
             NodeMetadata node = controller.getMetadata().findNode(voter.name());
             voters.addObject()
                     .put("name", voter.name())
@@ -146,7 +146,7 @@ public final class AllocationEndpoints {
     }
 
     private static ObjectNode renderStopSafety(
-            ClusterMetadata metadata, List<ControllerAddress> voters, RestRequest request) {
+            ClusterMetadata metadata, List<NodeAddress> voters, RestRequest request) {
         Set<String> nodeNames = new TreeSet<>();
         String rack = request.getParameter("rack");
         metadata.getNodes().stream()

@@ -54,7 +54,7 @@ public final class NodeStatistics {
                         nodes,
                         peer -> node.getTransport()
                                 .request(
-                                        peer.transportEndpoint(),
+                                        peer.getAddress(),
                                         Lane.SEARCH,
                                         MessageTypes.NODE_STATISTICS,
                                         new WireWriter(),

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.rest.security.NodeSecurity;
@@ -288,7 +289,7 @@ class SecuredClusterIT {
                     new Endpoint("127.0.0.1", cluster.getNode("node-1").transportPort());
             return transport
                     .request(
-                            endpoint,
+                            new NodeAddress("node-1", endpoint),
                             Lane.CONTROL,
                             waitForVersionMessage,
                             new WireWriter().writeVarLong(0),

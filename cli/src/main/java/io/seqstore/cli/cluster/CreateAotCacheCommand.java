@@ -104,7 +104,7 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
                 "-Xmx1g",
                 "-XX:AOTMode=create",
                 "-XX:AOTConfiguration=" + recordingFile,
-                "-XX:AOTCache=" + temporaryFile));
+                "-XX:AOTCache=" + temporaryFile), ServerCommandLine.CURRENT_CLASS_PATH);
         int exitStatus = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())

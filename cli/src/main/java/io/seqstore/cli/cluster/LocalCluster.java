@@ -45,6 +45,7 @@ public final class LocalCluster {
     private final List<LocalNode> nodes;
     private final Map<String, Long> recordedPids = new ConcurrentHashMap<>();
     private final Map<String, Process> childProcesses = new ConcurrentHashMap<>();
+    private final Map<String, String> classPaths = new ConcurrentHashMap<>();
 
     private LocalCluster(Path directory, ClusterOptions options) {
         this.directory = directory;
@@ -92,6 +93,11 @@ public final class LocalCluster {
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no node is named \"" + name + "\"; the nodes are "
                         + nodes.stream().map(LocalNode::name).toList()));
+    }
+
+    /** Selects the build that the node runs from its next start. */
+    public void setClassPath(LocalNode node, String classPath) {
+        classPaths.put(node.name(), classPath);
     }
 
     /** Returns the node's process, or nothing if it is not running. */
@@ -155,7 +161,8 @@ public final class LocalCluster {
 
     private void launchNode(LocalNode node) throws IOException {
         Files.createDirectories(node.getDataDirectory());
-        Process process = new ProcessBuilder(ServerCommandLine.build(node, nodes, options))
+        String classPath = classPaths.getOrDefault(node.name(), ServerCommandLine.CURRENT_CLASS_PATH);
+        Process process = new ProcessBuilder(ServerCommandLine.build(node, nodes, options, classPath))
                 .redirectErrorStream(true)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()))

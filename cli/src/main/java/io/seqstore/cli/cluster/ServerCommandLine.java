@@ -10,8 +10,10 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the command line that runs one node on the current JVM's runtime and class path. */
+/** Builds the command line that runs one node on the current JVM's runtime. */
 final class ServerCommandLine {
+    static final String CURRENT_CLASS_PATH = System.getProperty("java.class.path");
+
     private ServerCommandLine() {}
 
     /** Returns the argument that distinguishes the node's process from a later process with the same pid. */
@@ -19,7 +21,7 @@ final class ServerCommandLine {
         return "-Dseqstore.local.log=" + node.getLogFile();
     }
 
-    static List<String> build(LocalNode node, List<LocalNode> nodes, ClusterOptions options) {
+    static List<String> build(LocalNode node, List<LocalNode> nodes, ClusterOptions options, String classPath) {
         List<String> command = new ArrayList<>();
         // A new session keeps signals for the terminal and the launcher's process group from reaching the node.
         command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
@@ -35,7 +37,7 @@ final class ServerCommandLine {
         jvmOptions.add(
                 options.heap() == null ? "-XX:MaxRAMPercentage=" + 50.0 / nodes.size() : "-Xmx" + options.heap());
         options.jvmOptions().forEach(option -> jvmOptions.add(substituteName(option, node)));
-        command.addAll(buildJavaCommand(jvmOptions));
+        command.addAll(buildJavaCommand(jvmOptions, classPath));
         command.addAll(List.of("io.seqstore.cli.Main", "server"));
         buildSettings(node, nodes, options)
                 .forEach((key, value) -> command.addAll(List.of("--setting", key + "=" + substituteName(value, node))));
@@ -43,14 +45,14 @@ final class ServerCommandLine {
     }
 
     /** Returns the command of a server JVM, up to its main class. */
-    static List<String> buildJavaCommand(List<String> jvmOptions) {
+    static List<String> buildJavaCommand(List<String> jvmOptions, String classPath) {
         String home = Objects.requireNonNull(
                 System.getProperty("seqstore.home"), "system property seqstore.home must name the installation");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + Path.of(home, "config", "jvm-server.options"));
         command.addAll(jvmOptions);
-        command.addAll(List.of("-Dseqstore.home=" + home, "-cp", System.getProperty("java.class.path")));
+        command.addAll(List.of("-Dseqstore.home=" + home, "-cp", classPath));
         return command;
     }
 

@@ -174,6 +174,11 @@ public final class TestCluster implements AutoCloseable {
         return new String(Files.readAllBytes(getNode(name).getLogFile()), UTF_8);
     }
 
+    /** Selects the build that the node runs from its next start. */
+    public void setClassPath(String name, String classPath) {
+        processes.setClassPath(getNode(name), classPath);
+    }
+
     /** Starts the nodes that are not running and returns when all have joined. */
     public void startAllNodes() throws IOException, InterruptedException {
         processes.start();

@@ -100,11 +100,13 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
     private static void assembleCache(Path recordingFile, Path cacheFile) throws IOException, InterruptedException {
         Path temporaryFile = Path.of(cacheFile + ".tmp");
         Path logFile = recordingFile.resolveSibling("assembly.log");
-        List<String> command = ServerCommandLine.buildJavaCommand(List.of(
-                "-Xmx1g",
-                "-XX:AOTMode=create",
-                "-XX:AOTConfiguration=" + recordingFile,
-                "-XX:AOTCache=" + temporaryFile), ServerCommandLine.CURRENT_CLASS_PATH);
+        List<String> command = ServerCommandLine.buildJavaCommand(
+                List.of(
+                        "-Xmx1g",
+                        "-XX:AOTMode=create",
+                        "-XX:AOTConfiguration=" + recordingFile,
+                        "-XX:AOTCache=" + temporaryFile),
+                ServerCommandLine.CURRENT_CLASS_PATH);
         int exitStatus = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())

@@ -71,10 +71,9 @@ final class FaultScenario implements AutoCloseable {
         historyFile = cluster.getOutputDirectory().resolve("history.ndjson");
     }
 
-    /** Returns every third variant by default, which bounds the time in CI, and all with {@code -Dfaults.rounds}. */
+    /** Returns every variant once per round. */
     static <T> List<T> selectVariants(List<T> variants) {
         return IntStream.range(0, ROUND_COUNT * variants.size())
-                .filter(index -> index % 3 == 0 || System.getProperty("faults.rounds") != null)
                 .mapToObj(index -> variants.get(index % variants.size()))
                 .toList();
     }

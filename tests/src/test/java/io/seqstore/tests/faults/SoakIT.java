@@ -8,14 +8,12 @@ import io.seqstore.tests.workload.WorkloadOptions;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Every client of the workload under {@link SoakFaults}, which interrupt the recovery from a larger outage.
- * {@code -Dfaults.seed} also selects the cluster's layout and settings. Only the long fault suite includes it.
+ * {@code -Dfaults.seed} also selects the cluster's layout and settings.
  */
-@EnabledIfSystemProperty(named = "faults.rounds", matches = "\\d+")
 class SoakIT {
     private final SplittableRandom random = new SplittableRandom(FaultScenario.SEED);
 

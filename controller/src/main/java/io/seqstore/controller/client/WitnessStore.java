@@ -1,37 +1,51 @@
 package io.seqstore.controller.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.port.RuntimeRecord;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.RuntimeFile;
-import io.seqstore.controller.protocol.StateFile;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.FileFormat;
+import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's {@link ClusterWitness} in two places. The file in {@code path.data} lags and can be restored from an
- * image, so it only shows that the node has seen at least that version. The {@link RuntimeFile} is written before the node
+ * image, so it only shows that the node has seen at least that version. The {@link RuntimeRecord} is written before the node
  * acts on a version, so it also shows that the node has seen no later one. Thread-safe.
  */
 public final class WitnessStore {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessStore.class);
+    private static final String FILE_NAME = "cluster.witness";
 
     private final Path path;
-    private final RuntimeFile runtimeFile;
+    private final Disk disk;
+    private final RuntimeRecord runtimeRecord;
     private volatile ClusterWitness witness;
     private volatile ClusterWitness runtimeWitness;
     private ClusterWitness persistedWitness;
 
     public WitnessStore(String nodeName, Path dataDirectory, Path runtimeDirectory) throws IOException {
-        path = dataDirectory.resolve("cluster.witness");
-        runtimeFile = new RuntimeFile(runtimeDirectory, nodeName, path);
-        WireReader record = runtimeFile.readRecord();
+        this(
+                new LocalDisk(),
+                dataDirectory,
+                new RuntimeFile(runtimeDirectory, nodeName, dataDirectory.resolve(FILE_NAME)));
+    }
+
+    public WitnessStore(Disk disk, Path dataDirectory, RuntimeRecord runtimeRecord) throws IOException {
+        this.disk = disk;
+        this.runtimeRecord = runtimeRecord;
+        path = dataDirectory.resolve(FILE_NAME);
+        WireReader record = runtimeRecord.readRecord();
         runtimeWitness = record == null ? ClusterWitness.NONE : ClusterWitness.readFrom(record);
-        persistedWitness = readFile(path);
+        persistedWitness = readFile();
         boolean sameCluster = runtimeWitness.clusterUuid().equals(persistedWitness.clusterUuid());
         witness = sameCluster && runtimeWitness.metadataVersion() >= persistedWitness.metadataVersion()
                 ? runtimeWitness
@@ -60,7 +74,7 @@ public final class WitnessStore {
 
     /** Must precede any action on that version. Only one thread may call it. */
     void recordWitness(ClusterWitness newest) {
-        runtimeFile.writeRecord(newest.writeTo(new WireWriter()));
+        runtimeRecord.writeRecord(newest.writeTo(new WireWriter()));
         runtimeWitness = newest;
         witness = newest;
     }
@@ -70,7 +84,8 @@ public final class WitnessStore {
         ClusterWitness current = witness;
         if (current.metadataVersion() > persistedWitness.metadataVersion()) {
             try {
-                StateFile.writeFile(path, current::writeTo);
+                disk.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
+                FileFormat.CLUSTER_STATE.writeFile(disk, path, current::writeTo);
                 persistedWitness = current;
             } catch (IOException e) {
                 LOG.warn("cannot write [{}]: {}", path, e.toString());
@@ -78,9 +93,11 @@ public final class WitnessStore {
         }
     }
 
-    private static ClusterWitness readFile(Path path) throws IOException {
+    private ClusterWitness readFile() throws IOException {
         try {
-            return Files.exists(path) ? ClusterWitness.readFrom(StateFile.readFile(path)) : ClusterWitness.NONE;
+            return disk.exists(path)
+                    ? ClusterWitness.readFrom(FileFormat.CLUSTER_STATE.readFile(disk, path))
+                    : ClusterWitness.NONE;
         } catch (CorruptDataException e) {
             LOG.warn("ignoring the corrupt file [{}]: {}", path, e.getReason());
             return ClusterWitness.NONE;

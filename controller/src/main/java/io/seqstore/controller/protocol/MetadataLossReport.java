@@ -1,10 +1,13 @@
 package io.seqstore.controller.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,39 +15,44 @@ import org.jspecify.annotations.Nullable;
  * accepts by renaming it. HTTP cannot serve here, because the users and their privileges are part of the metadata.
  */
 public final class MetadataLossReport {
+    private final Disk disk;
     private final Path path;
     private final Path acceptedPath;
 
     public MetadataLossReport(Path dataDirectory) {
+        this(new LocalDisk(), dataDirectory);
+    }
+
+    public MetadataLossReport(Disk disk, Path dataDirectory) {
+        this.disk = disk;
         path = dataDirectory.resolve("metadata-loss.txt");
         acceptedPath = dataDirectory.resolve("metadata-loss.accepted");
     }
 
     public void writeReport(String text) throws IOException {
-        Path temporaryPath = Files.writeString(Path.of(path + ".tmp"), text);
-        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        disk.writeAtomically(path, text.getBytes(UTF_8));
     }
 
     /** Returns null if the controller asks for nothing. */
     public @Nullable String readReport() throws IOException {
-        try {
-            return Files.readString(path);
+        try (DiskFile file = disk.openForRead(path)) {
+            return new String(file.readBytes(0, Math.toIntExact(file.getSize())), UTF_8);
         } catch (NoSuchFileException e) {
             return null;
         }
     }
 
     public void acceptLoss() throws IOException {
-        Files.move(path, acceptedPath, StandardCopyOption.ATOMIC_MOVE);
+        disk.rename(path, acceptedPath);
     }
 
     /** Returns whether there is an acceptance that the controller has not yet acted on. */
     public boolean isAccepted() {
-        return Files.exists(acceptedPath);
+        return disk.exists(acceptedPath);
     }
 
     public void deleteFiles() throws IOException {
-        Files.deleteIfExists(path);
-        Files.deleteIfExists(acceptedPath);
+        disk.deleteRecursively(path);
+        disk.deleteRecursively(acceptedPath);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.port.RuntimeRecord;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * A record of fixed length in {@code path.runtime}, which no restore of a disk rolls back. It is not synced: on a memory
  * file system it survives the process, and after a reboot it is absent instead of stale. Not thread-safe.
  */
-public final class RuntimeFile {
+public final class RuntimeFile implements RuntimeRecord {
     private static final Logger LOG = LoggerFactory.getLogger(RuntimeFile.class);
 
     private final Path directory;
@@ -45,11 +46,13 @@ public final class RuntimeFile {
     }
 
     /** Returns null if there is no record. */
+    @Override
     public @Nullable WireReader readRecord() throws IOException {
         return Files.isReadable(path) && Files.size(path) > 0 ? new WireReader(Files.readAllBytes(path)) : null;
     }
 
     /** Deletes the record if it cannot be written, and throws if that fails too. */
+    @Override
     public void writeRecord(WireWriter writer) {
         byte[] record = writer.toByteArray();
         if (failed || Arrays.equals(record, lastRecord)) {

@@ -1,7 +1,7 @@
 package io.seqstore.controller.raft;
 
 /** What a controller knows about the completeness of its Raft directory. */
-enum DirectoryState {
+public enum DirectoryState {
     /** It is known to be erased, corrupt, copied or old. */
     REPLACED,
 

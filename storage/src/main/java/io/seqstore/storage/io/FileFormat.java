@@ -25,6 +25,7 @@ public enum FileFormat {
     FILE_COPY("SQFC", 1),
     SNAPSHOT("SQSN", 1),
     SNAPSHOT_INCREMENT("SQIN", 1),
+    RAFT_LOG("SQRL", 1),
     CLUSTER_STATE("SCTL", 1);
 
     public static final int HEADER_BYTES = 8;

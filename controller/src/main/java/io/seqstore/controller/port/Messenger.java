@@ -1,0 +1,23 @@
+package io.seqstore.controller.port;
+
+import io.seqstore.common.NodeAddress;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** The CONTROL lane of the transport. Handlers and futures may run on any thread, and must not block. Thread-safe. */
+public interface Messenger {
+    @FunctionalInterface
+    interface Handler {
+        /** Returns the response, which is discarded for a one-way message. */
+        CompletableFuture<WireWriter> handleMessage(NodeAddress sender, WireReader payload);
+    }
+
+    void registerHandler(int messageType, Handler handler);
+
+    void send(NodeAddress destination, int messageType, WireWriter payload);
+
+    CompletableFuture<WireReader> request(
+            NodeAddress destination, int messageType, WireWriter payload, Duration timeout);
+}

@@ -1,0 +1,39 @@
+package io.seqstore.controller.raft;
+
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.Collection;
+
+/**
+ * A controller's Raft state, as it reports it to the other controllers.
+ *
+ * @param gateId identifies one opening of the directory
+ */
+public record MemberStatus(long gateId, long term, EntryId lastEntry, DirectoryState directoryState) {
+    /**
+     * Returns whether a committed entry may be in no log, given the {@code statuses} of all voters. A sole voter has no
+     * other log to wait for, so only the nodes' witnesses can stop it.
+     */
+    public static boolean isMajorityReplaced(Collection<MemberStatus> statuses) {
+        return statuses.size() > 1
+                && statuses.stream().filter(MemberStatus::isReplaced).count() > statuses.size() / 2;
+    }
+
+    public boolean isReplaced() {
+        return directoryState == DirectoryState.REPLACED;
+    }
+
+    static MemberStatus readFrom(WireReader reader) {
+        return new MemberStatus(
+                reader.readLong(),
+                reader.readVarLong(),
+                EntryId.readFrom(reader),
+                reader.readEnum(DirectoryState.values()));
+    }
+
+    WireWriter encode() {
+        return lastEntry
+                .writeTo(new WireWriter().writeLong(gateId).writeVarLong(term))
+                .writeEnum(directoryState);
+    }
+}

@@ -1,0 +1,226 @@
+package io.seqstore.controller.raft;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.NodeAddress;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.port.RuntimeRecord;
+import io.seqstore.controller.protocol.RuntimeFile;
+import io.seqstore.controller.raft.RaftLogFormat.Content;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.io.LocalDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores a {@link RaftLog} in {@code path.data/raft}, and finds out whether the directory was replaced. Not thread-safe.
+ *
+ * <p>The log names the identity of a marker file, which no copy of the files keeps. An image of the file system does, so
+ * every write is also noted in a {@link RuntimeRecord} before another process can learn of it. A sole voter has no replica,
+ * and writes its log twice.
+ */
+public final class RaftDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
+    private static final String DIRECTORY_NAME = "raft";
+    private static final String MARKER_PREFIX = "marker-";
+    private static final List<String> LOG_NAMES = List.of("log", "log.mirror");
+
+    @FunctionalInterface
+    public interface FileIdentifier {
+        /** Returns what tells a file from its copies. In a simulation, a constant makes each restore a block-level one. */
+        String readIdentity(Path path) throws IOException;
+    }
+
+    private final Disk disk;
+    private final Path directory;
+    private final RuntimeRecord progressRecord;
+    private final FileIdentifier identifier;
+    private final Map<Path, byte[]> corruptFiles = new HashMap<>();
+    private DirectoryState state = DirectoryState.REPLACED;
+    private long sequenceNumber;
+    private long fileBytes;
+    private int fileCount;
+
+    public RaftDirectory(Disk disk, Path dataDirectory, RuntimeRecord progressRecord, FileIdentifier identifier) {
+        this.disk = disk;
+        this.progressRecord = progressRecord;
+        this.identifier = identifier;
+        directory = dataDirectory.resolve(DIRECTORY_NAME);
+    }
+
+    /** A file's identity is its inode number and creation time, which a change of its owner or mode keeps. */
+    public static RaftDirectory createLocal(String nodeName, Path dataDirectory, Path runtimeDirectory) {
+        return new RaftDirectory(
+                new LocalDisk(),
+                dataDirectory,
+                new RuntimeFile(runtimeDirectory, nodeName, dataDirectory.resolve(DIRECTORY_NAME)),
+                path -> new TreeMap<>(Files.readAttributes(path, "unix:ino,creationTime")).toString());
+    }
+
+    /** Returns whether a call of {@link #writeLog} has taken effect. */
+    public boolean hasLog() {
+        return disk.exists(directory.resolve(LOG_NAMES.getFirst()));
+    }
+
+    /** Atomically and durably replaces the log, and sets what is known about its completeness. */
+    public void writeLog(RaftLog log, DirectoryState newState) throws IOException {
+        disk.createDirectories(directory);
+        for (Map.Entry<Path, byte[]> file : corruptFiles.entrySet()) {
+            writeFile(file.getKey(), file.getValue());
+        }
+        corruptFiles.clear();
+        long newSequenceNumber = sequenceNumber + log.entries().size() + 1;
+        String markerName = MARKER_PREFIX + newSequenceNumber;
+        String fingerprint = "";
+        if (newState != DirectoryState.REPLACED) {
+            // A new marker for each file also reveals a backup that was copied over the directory.
+            writeFile(directory.resolve(markerName), new byte[0]);
+            fingerprint = computeFingerprint(markerName);
+        }
+        byte[] bytes = RaftLogFormat.encodeFile(log, newSequenceNumber, fingerprint);
+        List<String> names = LOG_NAMES.subList(0, countFiles(log));
+        for (String name : names) {
+            writeFile(directory.resolve(name), bytes);
+        }
+        for (String name : disk.listNames(directory)) {
+            if (name.startsWith(MARKER_PREFIX) ? !name.equals(markerName) : LOG_NAMES.indexOf(name) >= names.size()) {
+                disk.deleteRecursively(directory.resolve(name));
+            }
+        }
+        state = newState;
+        sequenceNumber = newSequenceNumber;
+        fileBytes = bytes.length;
+        fileCount = names.size();
+        recordProgress(log);
+    }
+
+    /**
+     * Returns the log, or as much of it as is readable, and changes nothing. A {@link #writeLog} must precede its use: it
+     * removes a torn frame, and makes durable what a crash or a failed fsync left only in the page cache.
+     */
+    RaftLog readLog(List<NodeAddress> initialVoters) throws IOException {
+        var emptyLog = new RaftLog(0, null, new RaftLog.Snapshot(EntryId.NONE, initialVoters, new byte[0]), List.of());
+        Content best = new Content(emptyLog, 0, "", true);
+        Comparator<Content> order =
+                Comparator.comparingLong(Content::sequenceNumber).thenComparing(content -> !content.corrupt());
+        for (String name : LOG_NAMES) {
+            Path path = directory.resolve(name);
+            if (disk.exists(path)) {
+                Content content = readContent(path, best);
+                best = order.compare(content, best) > 0 ? content : best;
+            }
+        }
+        sequenceNumber = best.sequenceNumber();
+        state = classifyContent(best);
+        RaftLog log = best.log();
+        return log.getLastEntry().equals(EntryId.NONE)
+                ? new RaftLog(log.term(), log.votedFor(), emptyLog.snapshot(), List.of())
+                : log;
+    }
+
+    /** Makes {@code log} durable, given that its snapshot and its first {@code durableCount} entries are. */
+    void appendChanges(RaftLog log, int durableCount) throws IOException {
+        if (fileCount != countFiles(log)) {
+            writeLog(log, state);
+            return;
+        }
+        byte[] frame =
+                RaftLogFormat.encodeFrame(log, durableCount, log.entries().size());
+        for (String name : LOG_NAMES.subList(0, fileCount)) {
+            try (DiskFile file = disk.openForWrite(directory.resolve(name))) {
+                file.write(fileBytes, ByteBuffer.wrap(frame));
+                file.sync();
+            }
+        }
+        fileBytes += frame.length;
+        sequenceNumber++;
+        recordProgress(log);
+    }
+
+    DirectoryState getState() {
+        return state;
+    }
+
+    Path getPath() {
+        return directory;
+    }
+
+    /** Returns {@code fallback} if nothing of the file is readable. */
+    private Content readContent(Path path, Content fallback) throws IOException {
+        byte[] bytes;
+        try (DiskFile file = disk.openForRead(path)) {
+            bytes = file.readBytes(0, Math.toIntExact(file.getSize()));
+        }
+        Content content = fallback;
+        try {
+            content = RaftLogFormat.decodeFile(bytes, path);
+            if (!content.corrupt()) {
+                return content;
+            }
+        } catch (CorruptDataException e) {
+            LOG.warn("cannot read the Raft snapshot: {}", e.getReason());
+        }
+        Path copyPath =
+                Path.of(path + ".corrupt-" + Integer.toHexString(Checksums.computeCrc32c(bytes, 0, bytes.length)));
+        LOG.warn("the Raft log [{}] is corrupt, and is kept as [{}]", path, copyPath);
+        corruptFiles.put(copyPath, bytes);
+        return content;
+    }
+
+    private DirectoryState classifyContent(Content content) throws IOException {
+        String markerName = content.fingerprint().split(" ", 2)[0];
+        if (content.corrupt()
+                || markerName.isEmpty()
+                || !disk.exists(directory.resolve(markerName))
+                || !content.fingerprint().equals(computeFingerprint(markerName))) {
+            return DirectoryState.REPLACED;
+        }
+        WireReader progress = progressRecord.readRecord();
+        if (progress == null) {
+            return DirectoryState.UNVERIFIED;
+        }
+        RaftLog log = content.log();
+        return log.term() >= progress.readLong()
+                        && log.getLastEntry().compareTo(new EntryId(progress.readLong(), progress.readLong())) >= 0
+                ? DirectoryState.CURRENT
+                : DirectoryState.REPLACED;
+    }
+
+    private String computeFingerprint(String markerName) throws IOException {
+        return markerName + " " + identifier.readIdentity(directory.resolve(markerName));
+    }
+
+    private void recordProgress(RaftLog log) {
+        if (state == DirectoryState.CURRENT) {
+            EntryId lastEntry = log.getLastEntry();
+            progressRecord.writeRecord(new WireWriter()
+                    .writeLong(log.term())
+                    .writeLong(lastEntry.term())
+                    .writeLong(lastEntry.index()));
+        }
+    }
+
+    /** Leaves no temporary file, which would take the last free space of a disk. */
+    private void writeFile(Path path, byte[] bytes) throws IOException {
+        try {
+            disk.writeAtomically(path, bytes);
+        } finally {
+            disk.deleteRecursively(Path.of(path + ".tmp"));
+        }
+    }
+
+    private static int countFiles(RaftLog log) {
+        return log.getVoters().size() == 1 ? LOG_NAMES.size() : 1;
+    }
+}

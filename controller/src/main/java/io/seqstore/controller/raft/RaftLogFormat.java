@@ -1,0 +1,146 @@
+package io.seqstore.controller.raft;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.ControllerMembership;
+import io.seqstore.storage.io.FileFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft log file: a length, a {@link FileFormat#RAFT_LOG} block with the snapshot, and one frame per fsync. A frame has
+ * the term, the vote, and the entries that replace all from some index on.
+ *
+ * <p>Frames are in Base64, so they have no zero byte, and the file never reuses space. An invalid frame is therefore torn
+ * only if it is the last one and has a zero or ends early. Any other is corrupt.
+ */
+final class RaftLogFormat {
+    /** The encoded length of a frame's body length, body checksum, and checksum of these two. */
+    private static final int FRAME_HEADER_BYTES = 16;
+
+    /**
+     * @param sequenceNumber grows with every frame and every rewrite of the file
+     * @param fingerprint the name and identity of the marker file, or empty if the directory counts as replaced
+     * @param corrupt {@code log} is only the part that precedes a corruption
+     */
+    record Content(RaftLog log, long sequenceNumber, String fingerprint, boolean corrupt) {}
+
+    private RaftLogFormat() {}
+
+    /** Returns a whole file, whose {@link Content#sequenceNumber} is {@code sequenceNumber}. */
+    static byte[] encodeFile(RaftLog log, long sequenceNumber, String fingerprint) {
+        RaftLog.Snapshot snapshot = log.snapshot();
+        byte[] block = FileFormat.RAFT_LOG.encodeContent(writer -> {
+            writer.writeVarLong(sequenceNumber)
+                    .writeVarInt(log.entries().size())
+                    .writeString(fingerprint)
+                    .writeVarLong(log.term())
+                    .writeOptionalString(log.votedFor());
+            ControllerMembership.writeVoters(snapshot.lastEntry().writeTo(writer), snapshot.voters())
+                    .writeByteArray(snapshot.state());
+        });
+        WireWriter file = new WireWriter().writeInt(block.length).writeRawBytes(block, 0, block.length);
+        for (int position = 0; position < log.entries().size(); position++) {
+            byte[] frame = encodeFrame(log, position, position + 1);
+            file.writeRawBytes(frame, 0, frame.length);
+        }
+        return file.toByteArray();
+    }
+
+    /** Returns the frame that keeps the first {@code start} entries and appends those up to {@code end}. */
+    static byte[] encodeFrame(RaftLog log, int start, int end) {
+        byte[] body = Base64.getEncoder()
+                .encode(new WireWriter()
+                        .writeVarLong(log.term())
+                        .writeOptionalString(log.votedFor())
+                        .writeVarInt(start)
+                        .writeCollection(log.entries().subList(start, end), RaftLog.Entry::writeTo)
+                        .toByteArray());
+        WireWriter header =
+                new WireWriter().writeInt(body.length).writeInt(Checksums.computeCrc32c(body, 0, body.length));
+        header.writeInt(Checksums.computeCrc32c(header.getBuffer(), 0, header.getLength()));
+        byte[] frame =
+                Arrays.copyOf(Base64.getEncoder().encode(header.toByteArray()), FRAME_HEADER_BYTES + body.length);
+        System.arraycopy(body, 0, frame, FRAME_HEADER_BYTES, body.length);
+        return frame;
+    }
+
+    /** Throws {@link CorruptDataException} if the snapshot block is corrupt. */
+    static Content decodeFile(byte[] bytes, Path path) throws IOException {
+        int blockLength = bytes.length < Integer.BYTES ? -1 : LittleEndian.getInt(bytes, 0);
+        if (blockLength < 0 || blockLength > bytes.length - Integer.BYTES) {
+            throw new CorruptDataException(path + " has blockLength=" + blockLength + " and size=" + bytes.length);
+        }
+        int offset = Integer.BYTES + blockLength;
+        WireReader block = FileFormat.RAFT_LOG.decodeContent(Arrays.copyOfRange(bytes, Integer.BYTES, offset), path);
+        long sequenceNumber = block.readVarLong();
+        int missingFrameCount = block.readVarInt();
+        String fingerprint = block.readString();
+        long term = block.readVarLong();
+        String votedFor = block.readOptionalString();
+        var snapshot = new RaftLog.Snapshot(
+                EntryId.readFrom(block), ControllerMembership.readVoters(block), block.readByteArray());
+        List<RaftLog.Entry> entries = new ArrayList<>();
+        for (byte[] body; (body = readBody(bytes, offset)) != null; offset += FRAME_HEADER_BYTES + body.length) {
+            WireReader frame = new WireReader(Base64.getDecoder().decode(body));
+            term = frame.readVarLong();
+            votedFor = frame.readOptionalString();
+            entries.subList(frame.readVarInt(), entries.size()).clear();
+            entries.addAll(frame.readList(RaftLog.Entry::readFrom));
+            missingFrameCount--;
+        }
+        return new Content(
+                new RaftLog(term, votedFor, snapshot, entries),
+                sequenceNumber - missingFrameCount,
+                fingerprint,
+                missingFrameCount > 0 || !isTorn(bytes, offset));
+    }
+
+    /** Returns whether the bytes from {@code offset} on are what a power loss can leave of one frame. */
+    private static boolean isTorn(byte[] bytes, int offset) {
+        WireReader header = readHeader(bytes, offset);
+        long end = (long) offset + FRAME_HEADER_BYTES + (header == null ? 0 : header.readInt());
+        boolean incomplete =
+                end > bytes.length || IntStream.range(offset, (int) end).anyMatch(index -> bytes[index] == 0);
+        return incomplete
+                && (header == null
+                        ? IntStream.range(offset + 1, bytes.length).allMatch(index -> readBody(bytes, index) == null)
+                        : end >= bytes.length);
+    }
+
+    /** Returns null unless a valid frame starts at {@code offset}. */
+    private static byte @Nullable [] readBody(byte[] bytes, int offset) {
+        WireReader header = readHeader(bytes, offset);
+        if (header == null) {
+            return null;
+        }
+        int start = offset + FRAME_HEADER_BYTES;
+        int length = header.readInt();
+        return length >= 0
+                        && length <= bytes.length - start
+                        && Checksums.computeCrc32c(bytes, start, length) == header.readInt()
+                ? Arrays.copyOfRange(bytes, start, start + length)
+                : null;
+    }
+
+    private static @Nullable WireReader readHeader(byte[] bytes, int offset) {
+        try {
+            byte[] header = Base64.getDecoder().decode(Arrays.copyOfRange(bytes, offset, offset + FRAME_HEADER_BYTES));
+            return header.length == 3 * Integer.BYTES
+                            && Checksums.computeCrc32c(header, 0, Long.BYTES) == LittleEndian.getInt(header, Long.BYTES)
+                    ? new WireReader(header)
+                    : null;
+        } catch (IllegalArgumentException e) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.seqstore.controller.raft;
+
+import io.seqstore.common.NodeAddress;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The configuration of one Raft member.
+ *
+ * @param initialVoters the voters until the log names others. Their endpoints always override those in the log.
+ * @param rejoinTimeout how long an unverified directory waits for all other voters; negative for no timeout
+ * @param snapshotInterval the most log entries between snapshots
+ */
+public record RaftSettings(
+        NodeAddress localAddress, List<NodeAddress> initialVoters, Duration rejoinTimeout, int snapshotInterval) {
+    public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
+}

@@ -3,6 +3,7 @@ package io.seqstore.cli.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.common.FileLookups;
 import io.seqstore.common.settings.Quantities;
 import java.io.EOFException;
 import java.io.FileInputStream;
@@ -83,7 +84,7 @@ public final class IngestCommand implements Callable<Integer> {
     private long sumFileSizes() throws IOException {
         long totalBytes = 0;
         for (Path file : files) {
-            if (Files.isDirectory(file)) {
+            if (FileLookups.isDirectory(file)) {
                 throw new IOException(file + " is a directory; name the files in it");
             }
             totalBytes += file.equals(STANDARD_INPUT) ? 0 : Files.size(file);

@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.common.FileLookups;
 import io.seqstore.search.index.ExportedSegments;
 import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.IndexedRange;
@@ -7,7 +8,6 @@ import io.seqstore.search.index.RangeRequest;
 import io.seqstore.search.index.ShardIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
@@ -27,7 +27,7 @@ record OpenIndex(ShardIndex index, long minimumVisibleSeqNo) {
      */
     static OpenIndex open(Path directory, HistorySource source, IndexResources resources, boolean discard)
             throws IOException {
-        if (discard || !Files.exists(directory)) {
+        if (discard || !FileLookups.exists(directory)) {
             IOUtils.rm(directory.getParent());
         }
         long compactedSeqNo = source.history().getCompactedSeqNo();

@@ -154,7 +154,7 @@ public final class Repository {
         return snapshot.outcome().state() == Snapshot.State.IN_PROGRESS;
     }
 
-    private Path resolveExistingSnapshot(String name) {
+    private Path resolveExistingSnapshot(String name) throws IOException {
         if (!DISK.exists(resolveSnapshot(name))) {
             throw createMissingError(name);
         }

@@ -17,7 +17,8 @@ public interface Disk {
     /** Maps a file that no longer changes. */
     MappedFile mapFile(Path path) throws IOException;
 
-    boolean exists(Path path);
+    /** Returns false only if the entry is absent. A failed look-up throws. */
+    boolean exists(Path path) throws IOException;
 
     /** Returns the sorted names of the entries in {@code directory}. */
     List<String> listNames(Path directory) throws IOException;

@@ -1,7 +1,11 @@
 package io.seqstore.storage.io;
 
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.FileLookups;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -39,14 +43,16 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public boolean exists(Path path) {
-        return Files.exists(path);
+    public boolean exists(Path path) throws IOException {
+        return FileLookups.exists(path);
     }
 
     @Override
     public List<String> listNames(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
         }
     }
 
@@ -62,7 +68,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void deleteRecursively(Path path) throws IOException {
-        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        if (FileLookups.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
             for (String name : listNames(path)) {
                 deleteRecursively(path.resolve(name));
             }

@@ -1,6 +1,7 @@
 package io.seqstore.search.index.segment;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.FileLookups;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.SegmentWriter;
@@ -72,8 +73,8 @@ public final class IndexDirectory {
         }
     }
 
-    public boolean hasFile(String fileName) {
-        return Files.exists(path.resolve(fileName));
+    public boolean hasFile(String fileName) throws IOException {
+        return FileLookups.exists(path.resolve(fileName));
     }
 
     /** Returns null if the file does not exist. */
@@ -106,7 +107,7 @@ public final class IndexDirectory {
     }
 
     public List<String> listFiles() throws IOException {
-        try (Stream<Path> files = Files.exists(path) ? Files.list(path) : Stream.empty()) {
+        try (Stream<Path> files = FileLookups.exists(path) ? Files.list(path) : Stream.empty()) {
             return files.map(file -> file.getFileName().toString()).toList();
         }
     }

@@ -26,7 +26,7 @@ public record ClusterHealth(
         GREEN,
         /** Every shard accepts writes. */
         YELLOW,
-        /** A shard has no primary, or fewer than {@code index.min_in_sync_copies} started copies. */
+        /** A shard {@linkplain #refusesWrites refuses writes}. */
         RED
     }
 
@@ -62,13 +62,25 @@ public record ClusterHealth(
         int unassignedCount = settings.getCopyCount() - activeCount - initializingCount;
         Status status = activeCount == settings.getCopyCount() ? Status.GREEN : Status.YELLOW;
         return new ClusterHealth(
-                hasPrimary && activeCount >= settings.getMinInSyncCopies() ? status : Status.RED,
+                refusesWrites(metadata, shard) ? Status.RED : status,
                 hasPrimary ? 1 : 0,
                 activeCount,
                 initializingCount,
                 startedCount + recoveringCount - activeCount - initializingCount,
                 unassignedCount,
                 Math.min(unassignedCount, absentCount));
+    }
+
+    /** Returns whether the shard has no started primary, fewer than {@code index.min_in_sync_copies} started copies, or an eligible copy. */
+    public static boolean refusesWrites(ClusterMetadata metadata, ShardMetadata shard) {
+        int minInSyncCopies =
+                metadata.getIndex(shard.shardId().indexId()).settings().getMinInSyncCopies();
+        long startedCount = shard.inSyncCopies().stream()
+                .filter(copy -> metadata.isCopyStarted(shard, copy.nodeName()))
+                .count();
+        return !metadata.hasStartedPrimary(shard)
+                || !shard.permitsWrites(minInSyncCopies)
+                || startedCount < minInSyncCopies;
     }
 
     public double getActiveShardsPercent() {

@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param inSyncVersion incremented by every change of term, primary or in-sync set, by every committed {@link
  *     InSyncRequest}, and when a copy is marked failed or is unassigned
  * @param historyId 1 at creation; incremented by the forced promotion of a stale copy
- * @param assignedCopies a superset of {@code inSyncCopies}
- * @param handoffNode asks the primary to finish its pending writes, then name this node as its successor
+ * @param eligibleCopies copies that left the in-sync set and still hold every acknowledged write. While there is one,
+ *     the primary stamps and acknowledges nothing, and its global checkpoint does not advance.
+ * @param assignedCopies a superset of {@code inSyncCopies} and {@code eligibleCopies}
+ * @param handoffNode asks the primary to finish its pending writes, then name this node as its successor. Without a
+ *     primary, it asks this node to fetch the operations that only other candidates hold.
+ * @param conflictNode a node whose stable history contradicts the last primary's. The shard then has no primary until an
+ *     operator forces a promotion.
  */
 public record ShardMetadata(
         ShardId shardId,
@@ -29,15 +34,18 @@ public record ShardMetadata(
         long inSyncVersion,
         long historyId,
         List<InSyncCopy> inSyncCopies,
+        List<InSyncCopy> eligibleCopies,
         List<AssignedCopy> assignedCopies,
-        @Nullable String handoffNode) {
+        @Nullable String handoffNode,
+        @Nullable String conflictNode) {
     public ShardMetadata {
         inSyncCopies = List.copyOf(inSyncCopies);
+        eligibleCopies = List.copyOf(eligibleCopies);
         assignedCopies = List.copyOf(assignedCopies);
     }
 
     public static ShardMetadata createUnassigned(ShardId shardId) {
-        return new ShardMetadata(shardId, 0, null, 0, 1, List.of(), List.of(), null);
+        return new ShardMetadata(shardId, 0, null, 0, 1, List.of(), List.of(), List.of(), null, null);
     }
 
     public @Nullable InSyncCopy findPrimary() {
@@ -45,12 +53,22 @@ public record ShardMetadata(
     }
 
     public @Nullable InSyncCopy findInSyncCopy(String nodeName) {
-        for (InSyncCopy copy : inSyncCopies) {
-            if (copy.nodeName().equals(nodeName)) {
-                return copy;
-            }
-        }
-        return null;
+        return findCopy(inSyncCopies, nodeName);
+    }
+
+    public @Nullable InSyncCopy findEligibleCopy(String nodeName) {
+        return findCopy(eligibleCopies, nodeName);
+    }
+
+    /** Returns the node's in-sync or eligible copy. Such a copy keeps its assignment and its files. */
+    public @Nullable InSyncCopy findCandidate(String nodeName) {
+        InSyncCopy member = findInSyncCopy(nodeName);
+        return member != null ? member : findEligibleCopy(nodeName);
+    }
+
+    /** Returns whether the in-sync and eligible sets let a primary stamp and acknowledge writes. */
+    public boolean permitsWrites(int minInSyncCopies) {
+        return inSyncCopies.size() >= minInSyncCopies && eligibleCopies.isEmpty();
     }
 
     public @Nullable AssignedCopy findAssignedCopy(String nodeName) {
@@ -75,28 +93,102 @@ public record ShardMetadata(
     public ShardMetadata withPrimary(@Nullable String nodeName) {
         long term = nodeName == null ? primaryTerm : primaryTerm + 1;
         return new ShardMetadata(
-                shardId, term, nodeName, inSyncVersion + 1, historyId, inSyncCopies, assignedCopies, null);
+                shardId,
+                term,
+                nodeName,
+                inSyncVersion + 1,
+                historyId,
+                inSyncCopies,
+                eligibleCopies,
+                assignedCopies,
+                null,
+                conflictNode);
     }
 
     public ShardMetadata withInSyncVersion(long version) {
         return new ShardMetadata(
-                shardId, primaryTerm, primaryNode, version, historyId, inSyncCopies, assignedCopies, handoffNode);
+                shardId,
+                primaryTerm,
+                primaryNode,
+                version,
+                historyId,
+                inSyncCopies,
+                eligibleCopies,
+                assignedCopies,
+                handoffNode,
+                conflictNode);
     }
 
     public ShardMetadata withPrimaryTerm(long term) {
         return new ShardMetadata(
-                shardId, term, primaryNode, inSyncVersion, historyId, inSyncCopies, assignedCopies, handoffNode);
+                shardId,
+                term,
+                primaryNode,
+                inSyncVersion,
+                historyId,
+                inSyncCopies,
+                eligibleCopies,
+                assignedCopies,
+                handoffNode,
+                conflictNode);
     }
 
     /** Increments {@code inSyncVersion}, also if {@code copies} is unchanged. */
     public ShardMetadata withInSyncCopies(List<InSyncCopy> copies) {
         return new ShardMetadata(
-                shardId, primaryTerm, primaryNode, inSyncVersion + 1, historyId, copies, assignedCopies, handoffNode);
+                shardId,
+                primaryTerm,
+                primaryNode,
+                inSyncVersion + 1,
+                historyId,
+                copies,
+                eligibleCopies,
+                assignedCopies,
+                handoffNode,
+                conflictNode);
+    }
+
+    /** Replaces both sets, and increments {@code inSyncVersion}. */
+    public ShardMetadata withCandidates(List<InSyncCopy> newInSyncCopies, List<InSyncCopy> newEligibleCopies) {
+        return new ShardMetadata(
+                shardId,
+                primaryTerm,
+                primaryNode,
+                inSyncVersion + 1,
+                historyId,
+                newInSyncCopies,
+                newEligibleCopies,
+                assignedCopies,
+                handoffNode,
+                conflictNode);
+    }
+
+    public ShardMetadata withConflictNode(@Nullable String nodeName) {
+        return new ShardMetadata(
+                shardId,
+                primaryTerm,
+                primaryNode,
+                inSyncVersion,
+                historyId,
+                inSyncCopies,
+                eligibleCopies,
+                assignedCopies,
+                handoffNode,
+                nodeName);
     }
 
     public ShardMetadata withAssignedCopies(List<AssignedCopy> copies) {
         return new ShardMetadata(
-                shardId, primaryTerm, primaryNode, inSyncVersion, historyId, inSyncCopies, copies, handoffNode);
+                shardId,
+                primaryTerm,
+                primaryNode,
+                inSyncVersion,
+                historyId,
+                inSyncCopies,
+                eligibleCopies,
+                copies,
+                handoffNode,
+                conflictNode);
     }
 
     /** Adds {@code copy}, or replaces the assignment that has its copy id. */
@@ -111,7 +203,16 @@ public record ShardMetadata(
 
     public ShardMetadata withHandoffNode(@Nullable String nodeName) {
         return new ShardMetadata(
-                shardId, primaryTerm, primaryNode, inSyncVersion, historyId, inSyncCopies, assignedCopies, nodeName);
+                shardId,
+                primaryTerm,
+                primaryNode,
+                inSyncVersion,
+                historyId,
+                inSyncCopies,
+                eligibleCopies,
+                assignedCopies,
+                nodeName,
+                conflictNode);
     }
 
     public ShardMetadata withNextHistoryId() {
@@ -122,8 +223,10 @@ public record ShardMetadata(
                 inSyncVersion,
                 historyId + 1,
                 inSyncCopies,
+                eligibleCopies,
                 assignedCopies,
-                handoffNode);
+                handoffNode,
+                conflictNode);
     }
 
     public static ShardMetadata readFrom(WireReader reader) {
@@ -138,7 +241,9 @@ public record ShardMetadata(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readList(InSyncCopy::readFrom),
+                reader.readList(InSyncCopy::readFrom),
                 reader.readList(AssignedCopy::readFrom),
+                reader.readOptionalString(),
                 reader.readOptionalString());
     }
 
@@ -149,7 +254,17 @@ public record ShardMetadata(
     private void writeFields(WireWriter writer) {
         writer.writeShardId(shardId).writeVarLong(primaryTerm).writeOptionalString(primaryNode);
         writer.writeVarLong(inSyncVersion).writeVarLong(historyId);
-        writer.writeCollection(inSyncCopies, InSyncCopy::writeTo);
+        writer.writeCollection(inSyncCopies, InSyncCopy::writeTo).writeCollection(eligibleCopies, InSyncCopy::writeTo);
         writer.writeCollection(assignedCopies, AssignedCopy::writeTo).writeOptionalString(handoffNode);
+        writer.writeOptionalString(conflictNode);
+    }
+
+    private static @Nullable InSyncCopy findCopy(List<InSyncCopy> copies, String nodeName) {
+        for (InSyncCopy copy : copies) {
+            if (copy.nodeName().equals(nodeName)) {
+                return copy;
+            }
+        }
+        return null;
     }
 }

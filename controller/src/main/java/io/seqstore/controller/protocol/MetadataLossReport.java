@@ -47,7 +47,7 @@ public final class MetadataLossReport {
     }
 
     /** Returns whether there is an acceptance that the controller has not yet acted on. */
-    public boolean isAccepted() {
+    public boolean isAccepted() throws IOException {
         return disk.exists(acceptedPath);
     }
 

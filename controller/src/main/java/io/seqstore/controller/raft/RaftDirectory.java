@@ -69,7 +69,7 @@ public final class RaftDirectory {
     }
 
     /** Returns whether a call of {@link #writeLog} has taken effect. */
-    public boolean hasLog() {
+    public boolean hasLog() throws IOException {
         return disk.exists(directory.resolve(LOG_NAMES.getFirst()));
     }
 

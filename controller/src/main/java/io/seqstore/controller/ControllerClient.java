@@ -102,6 +102,7 @@ public final class ControllerClient implements AutoCloseable {
         shardRequests =
                 new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), executor);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
+        subscription.getDivergence().thenAccept(failure -> eviction.complete(StoreException.from(failure)));
         usageSampler = new UsageSampler(dataDirectory);
     }
 
@@ -170,7 +171,7 @@ public final class ControllerClient implements AutoCloseable {
         return leader == null ? null : leader.name();
     }
 
-    /** Completes if the node is removed from the cluster or another process takes its name. The process must exit. */
+    /** Completes if the node is removed, another process takes its name, or its metadata diverges. The process must exit. */
     public CompletableFuture<StoreException> getEviction() {
         return eviction;
     }

@@ -27,6 +27,7 @@ import io.seqstore.controller.server.MetadataPublisher;
 import io.seqstore.controller.server.NodeChangeLog;
 import io.seqstore.controller.server.RebalanceScheduler;
 import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.DivergedStateException;
 import io.seqstore.transport.Disconnection;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
@@ -60,6 +61,7 @@ public final class ControllerServer implements AutoCloseable {
     private final FailureDetector failureDetector;
     private final MetadataPublisher publisher = new MetadataPublisher();
     private final CompletableFuture<?> started;
+    private final CompletableFuture<?> failure = new CompletableFuture<>();
     private volatile AppliedState state = AppliedState.INITIAL;
     private long leaderTerm;
     private long tickCount;
@@ -112,6 +114,11 @@ public final class ControllerServer implements AutoCloseable {
     /** Completes when the Raft log is open. It fails if the directory is unusable, and the process must then exit. */
     public CompletableFuture<?> getStartup() {
         return started;
+    }
+
+    /** Fails if this controller cannot reproduce the committed state. The process must then exit. */
+    public CompletableFuture<?> getFailure() {
+        return failure;
     }
 
     /** Transfers the leadership, if this controller has it, and stops. Call it before closing the transport. */
@@ -293,7 +300,7 @@ public final class ControllerServer implements AutoCloseable {
         long nowMillis = FaultPoints.getWallClockMillis();
         if (state.metadata().getClusterUuid().isEmpty()) {
             commands.add(new Command.InitializeCluster(UUID.randomUUID().toString()));
-        } else if (nowMillis >= state.nextDeadlineMillis() || nowMillis < state.timeMillis()) {
+        } else if (commandQueue.isPlanDue(nowMillis)) {
             commands.add(new Command.Tick());
         }
         if (!commands.isEmpty()) {
@@ -321,6 +328,7 @@ public final class ControllerServer implements AutoCloseable {
             executor.execute(() -> {
                 ClusterMetadata previous = state.metadata();
                 state = applied;
+                commandQueue.followState(applied);
                 raft.recordAppliedState(applied);
                 publisher.publishState(applied);
                 if (leaderTerm == 0) {
@@ -329,10 +337,15 @@ public final class ControllerServer implements AutoCloseable {
                 MetadataDelta delta = applied.delta();
                 if (leaderTerm > 0 && delta != null) {
                     NodeChangeLog.logChanges(previous, delta);
-                    rebalanceExecutor.execute(
-                            () -> rebalanceScheduler.recordChanges(previous, delta, applied.timeMillis()));
+                    rebalanceExecutor.execute(() -> rebalanceScheduler.recordChanges(
+                            previous, delta, applied.state().getTimeMillis()));
                 }
             });
+        }
+
+        @Override
+        public void onDiverged(DivergedStateException e) {
+            failure.completeExceptionally(e);
         }
 
         @Override

@@ -79,6 +79,7 @@ public final class Node implements AutoCloseable {
             ControllerServer server = ControllerServer.start(settings, transport);
             resources.push(server);
             stopOnFailure(server.getStartup());
+            stopOnFailure(server.getFailure());
         }
         controller = ControllerClient.start(settings, transport);
         resources.push(controller);

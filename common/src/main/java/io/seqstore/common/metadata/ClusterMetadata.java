@@ -2,11 +2,14 @@ package io.seqstore.common.metadata;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireWriter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -20,6 +23,7 @@ public final class ClusterMetadata {
 
     private final long version;
     private final String clusterUuid;
+    private final long recordChecksum;
     private final TreePMap<String, NodeMetadata> nodes;
     private final TreePMap<Long, IndexMetadata> indicesById;
     private final TreePMap<String, IndexMetadata> indicesByName;
@@ -29,6 +33,7 @@ public final class ClusterMetadata {
     private ClusterMetadata() {
         version = 0;
         clusterUuid = "";
+        recordChecksum = 0;
         nodes = TreePMap.empty();
         indicesById = TreePMap.empty();
         indicesByName = TreePMap.empty();
@@ -48,16 +53,52 @@ public final class ClusterMetadata {
                 .toList();
         version = delta.version();
         clusterUuid = delta.clusterUuid();
-        nodes = updateMap(base.nodes, delta.deletedNodes(), delta.changedNodes(), NodeMetadata::name);
-        indicesById =
-                updateMap(base.indicesById, delta.deletedIndexIds(), delta.changedIndices(), IndexMetadata::indexId);
-        indicesByName = updateMap(base.indicesByName, deletedNames, delta.changedIndices(), IndexMetadata::name);
-        shards = updateMap(base.shards, deletedShards, delta.changedShards(), ShardMetadata::shardId);
-        entries = updateMap(base.entries, delta.deletedEntries(), delta.changedEntries(), MetadataEntry::key);
+        var checksum = new RecordChecksum(base.recordChecksum);
+        nodes = updateMap(
+                base.nodes,
+                delta.deletedNodes(),
+                delta.changedNodes(),
+                NodeMetadata::name,
+                NodeMetadata::writeTo,
+                checksum);
+        indicesById = updateMap(
+                base.indicesById,
+                delta.deletedIndexIds(),
+                delta.changedIndices(),
+                IndexMetadata::indexId,
+                IndexMetadata::writeTo,
+                checksum);
+        indicesByName = base.indicesByName
+                .minusAll(deletedNames)
+                .plusAll(
+                        delta.changedIndices().stream().collect(Collectors.toMap(IndexMetadata::name, index -> index)));
+        shards = updateMap(
+                base.shards,
+                deletedShards,
+                delta.changedShards(),
+                ShardMetadata::shardId,
+                ShardMetadata::writeTo,
+                checksum);
+        entries = updateMap(
+                base.entries,
+                delta.deletedEntries(),
+                delta.changedEntries(),
+                MetadataEntry::key,
+                MetadataEntry::writeTo,
+                checksum);
+        recordChecksum = checksum.getValue();
     }
 
     public long getVersion() {
         return version;
+    }
+
+    /**
+     * Returns the checksum of the version, the cluster uuid and every record as this build encodes it. A build that has
+     * dropped a field of a record therefore has another checksum than the build that wrote it.
+     */
+    public long getChecksum() {
+        return recordChecksum + (version << 32) + clusterUuid.hashCode();
     }
 
     public String getClusterUuid() {
@@ -195,10 +236,21 @@ public final class ClusterMetadata {
     }
 
     private static <K, V> TreePMap<K, V> updateMap(
-            TreePMap<K, V> base, List<K> deletedKeys, List<V> changedValues, Function<V, K> keyFunction) {
-        TreePMap<K, V> map = base.minusAll(deletedKeys);
+            TreePMap<K, V> base,
+            List<K> deletedKeys,
+            List<V> changedValues,
+            Function<V, K> keyFunction,
+            BiConsumer<V, WireWriter> encoder,
+            RecordChecksum checksum) {
+        TreePMap<K, V> map = base;
+        for (K key : deletedKeys) {
+            checksum.replaceRecord(map.get(key), null, encoder);
+            map = map.minus(key);
+        }
         for (V value : changedValues) {
-            map = map.plus(keyFunction.apply(value), value);
+            K key = keyFunction.apply(value);
+            checksum.replaceRecord(map.get(key), value, encoder);
+            map = map.plus(key, value);
         }
         return map;
     }

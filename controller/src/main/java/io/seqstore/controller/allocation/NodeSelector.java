@@ -40,7 +40,6 @@ public final class NodeSelector {
         List<NodePlacement> peers = listPeers(index, shard, sourceNode);
         Long indexId = shard.shardId().indexId();
         double copyCost = MEAN_COPY_COUNT_COST / (index.getMeanCopyCount() + MEAN_COPY_COUNT_COST + 1);
-        // java.util.Random specifies its algorithm, so every controller draws the same values.
         Random tieBreaker = new Random((indexId << 20) + shard.shardId().shardNumber() * 31L + peers.size());
         String bestNode = null;
         double bestCost = Double.MAX_VALUE;

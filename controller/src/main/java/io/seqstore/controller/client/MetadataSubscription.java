@@ -10,6 +10,7 @@ import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataPoll;
+import io.seqstore.controller.state.DivergedStateException;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import java.time.Duration;
@@ -42,6 +43,9 @@ public final class MetadataSubscription {
     private static final long REFUSAL_DELAY_MILLIS = 2_000;
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private record Update(ClusterMetadata metadata, MetadataDelta delta) {}
+
+    private final CompletableFuture<DivergedStateException> divergence = new CompletableFuture<>();
     private final Transport transport;
     private final ScheduledExecutorService executor;
     private final LeaderRequests leaderRequests;
@@ -75,6 +79,11 @@ public final class MetadataSubscription {
 
     public ClusterMetadata getMetadata() {
         return metadata;
+    }
+
+    /** Completes if this node's metadata differs from the leader's. No further version is then published. */
+    public CompletableFuture<DivergedStateException> getDivergence() {
+        return divergence;
     }
 
     /** Omits the controllers that wait for the retry of a poll, so that only the polls try to reconnect. */
@@ -163,7 +172,22 @@ public final class MetadataSubscription {
             return;
         }
         ClusterWitness witness = ClusterWitness.readFrom(response);
+        long checksum = response.readLong();
         List<MetadataDelta> deltas = response.readList(MetadataDelta::readFrom);
+        List<Update> updates = computeUpdates(deltas);
+        ClusterMetadata latest =
+                updates.isEmpty() ? metadata : updates.getLast().metadata();
+        try {
+            if (witness.metadataVersion() >= latest.getVersion()) {
+                DivergedStateException.verifyChecksum(
+                        "metadata version=" + latest.getVersion(), latest.getChecksum(), checksum);
+            }
+        } catch (DivergedStateException e) {
+            divergence.complete(e);
+        }
+        if (divergence.isDone()) {
+            throw divergence.join();
+        }
         boolean newer = witness.metadataVersion() > metadata.getVersion();
         if (newer) {
             updateWitness(witness, deltas);
@@ -172,15 +196,23 @@ public final class MetadataSubscription {
         if (newer || leaderTerm > leaderRequests.getLeaderTerm()) {
             leaderRequests.setLeader(controller, leaderTerm);
         }
+        updates.forEach(update -> publishMetadata(update.metadata(), update.delta()));
+        waiters.forEach(Runnable::run);
+    }
+
+    private List<Update> computeUpdates(List<MetadataDelta> deltas) {
+        List<Update> updates = new ArrayList<>();
         for (MetadataDelta delta : deltas) {
-            if (delta.baseVersion() == metadata.getVersion()) {
-                publishMetadata(metadata.applyDelta(delta), delta);
-            } else if (delta.version() > metadata.getVersion()) {
+            ClusterMetadata base =
+                    updates.isEmpty() ? metadata : updates.getLast().metadata();
+            if (delta.baseVersion() == base.getVersion()) {
+                updates.add(new Update(base.applyDelta(delta), delta));
+            } else if (delta.version() > base.getVersion()) {
                 ClusterMetadata snapshot = ClusterMetadata.EMPTY.applyDelta(delta);
-                publishMetadata(snapshot, snapshot.computeDeltaFrom(metadata));
+                updates.add(new Update(snapshot, snapshot.computeDeltaFrom(base)));
             }
         }
-        waiters.forEach(Runnable::run);
+        return updates;
     }
 
     /**

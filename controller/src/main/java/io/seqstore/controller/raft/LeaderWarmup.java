@@ -1,10 +1,12 @@
 package io.seqstore.controller.raft;
 
 import io.seqstore.common.NodeAddress;
-import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.protocol.RuntimeFile;
 import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.ControllerState;
+import io.seqstore.controller.state.Planner;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,6 +46,7 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
     private final Semaphore readyTerms = new Semaphore(0);
     private final Transport transport;
     private final Path directory;
+    private volatile ControllerState state = ControllerState.EMPTY;
 
     LeaderWarmup(RaftOptions options, Transport transport) {
         this.transport = transport;
@@ -84,7 +87,11 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
     }
 
     @Override
-    public void onStateApplied(AppliedState state) {}
+    public void onStateApplied(AppliedState applied) {
+        if (applied.change() != null) {
+            state = applied.state();
+        }
+    }
 
     @Override
     public void onLeaderReady() {
@@ -131,16 +138,16 @@ final class LeaderWarmup implements Runnable, RaftNode.Listener {
         throw new TimeoutException("the temporary Raft group had no leader for " + TIMEOUT_SECONDS + " s");
     }
 
-    private static long commitEntry(RaftMember leader)
+    private long commitEntry(RaftMember leader)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        WireWriter entry = new WireWriter()
-                .writeByte(RaftOptions.ENTRY_FORMAT_VERSION)
-                .writeLong(0)
-                .writeCollection(List.of(new Command.InitializeCluster("warmup")), Command::writeTo);
+        WireWriter entry = new Planner(PlacementRule.DEFAULT)
+                .planChange(state, 0, List.of(new Command.InitializeCluster("warmup")))
+                .change()
+                .writeTo(new WireWriter());
         RaftClientReply reply = leader.appendEntry(entry).get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
         if (!reply.isSuccess()) {
             throw reply.getException();
         }
-        return new WireReader(reply.getMessage().getContent().toByteArray()).readVarLong();
+        return state.getMetadata().getVersion();
     }
 }

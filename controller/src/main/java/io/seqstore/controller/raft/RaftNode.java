@@ -8,6 +8,7 @@ import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControlThreads;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.DivergedStateException;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
@@ -40,6 +41,8 @@ public final class RaftNode implements AutoCloseable {
         void onStateApplied(AppliedState state);
 
         void onLeaderReady();
+
+        default void onDiverged(DivergedStateException failure) {}
     }
 
     private interface MemberCall {

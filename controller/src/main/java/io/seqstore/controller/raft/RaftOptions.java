@@ -26,8 +26,7 @@ public record RaftOptions(
         List<NodeAddress> initialVoters,
         Duration rejoinTimeout,
         int snapshotInterval) {
-    public static final int ENTRY_FORMAT_VERSION = 1;
-    public static final int MAX_ENTRY_BYTES = 4 << 20;
+    public static final int MAX_ENTRY_BYTES = 24 << 20;
     public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
     static final int RETAINED_SNAPSHOT_COUNT = 2;
 

@@ -1,10 +1,9 @@
 package io.seqstore.controller.raft;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.controller.state.CommandResult;
-import io.seqstore.controller.state.ControllerStateMachine;
+import io.seqstore.controller.state.DivergedStateException;
+import io.seqstore.controller.state.StateChange;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +29,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Runs {@link ReplicatedState} inside Ratis. An entry's reply is the resulting metadata version and the list of results. */
+/** Runs {@link ReplicatedState} inside Ratis. An entry's reply says whether it took effect. */
 final class RatisStateMachine extends BaseStateMachine {
     private static final String CORRUPT_SNAPSHOT_PREFIX = "corrupt-snapshot-";
 
@@ -92,15 +91,22 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        ControllerStateMachine.Outcome outcome = state.applyEntry(entry);
+        StateChange change;
+        try {
+            change = state.applyEntry(entry);
+        } catch (DivergedStateException e) {
+            listener.onDiverged(e);
+            throw e;
+        }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        if (outcome.delta() != null && member.isSoleVoter() && member.getInfo().isLeaderReady()) {
+        if (change != null
+                && change.delta() != null
+                && member.isSoleVoter()
+                && member.getInfo().isLeaderReady()) {
             writeRedundantSnapshot();
         }
-        publishState(entry.getIndex(), outcome.delta());
-        WireWriter reply = new WireWriter()
-                .writeVarLong(state.getMetadataVersion())
-                .writeCollection(outcome.results(), CommandResult::writeTo);
+        publishState(entry.getIndex(), change);
+        WireWriter reply = new WireWriter().writeBoolean(change != null);
         return CompletableFuture.completedFuture(toMessage(reply));
     }
 
@@ -169,8 +175,8 @@ final class RatisStateMachine extends BaseStateMachine {
         }
     }
 
-    private void publishState(long raftIndex, @Nullable MetadataDelta delta) {
+    private void publishState(long raftIndex, @Nullable StateChange change) {
         member.recordProgress();
-        listener.onStateApplied(state.toAppliedState(raftIndex, delta));
+        listener.onStateApplied(state.toAppliedState(raftIndex, change));
     }
 }

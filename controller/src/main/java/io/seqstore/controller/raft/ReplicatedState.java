@@ -1,64 +1,41 @@
 package io.seqstore.controller.raft;
 
-import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.controller.protocol.StateFile;
-import io.seqstore.controller.state.Command;
-import io.seqstore.controller.state.ControllerStateMachine;
+import io.seqstore.controller.state.ControllerState;
+import io.seqstore.controller.state.StateChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 
-/** What the Raft log determines. A log entry is a format version, a time and a list of commands. Not thread-safe. */
+/** Applies Ratis's log entries to a {@link ControllerState}. Not thread-safe. */
 final class ReplicatedState {
-    private final ControllerStateMachine stateMachine;
-    private VersionHistory history;
+    private ControllerState state;
 
     ReplicatedState() {
-        stateMachine = new ControllerStateMachine();
-        history = VersionHistory.EMPTY;
+        state = ControllerState.EMPTY;
     }
 
     ReplicatedState(Path snapshotPath) throws IOException {
-        WireReader reader = StateFile.readFile(snapshotPath);
-        stateMachine = ControllerStateMachine.readSnapshot(reader);
-        history = VersionHistory.readFrom(reader);
+        state = ControllerState.readSnapshot(StateFile.readFile(snapshotPath));
     }
 
     void writeSnapshot(Path path) throws IOException {
-        StateFile.writeFile(path, writer -> {
-            stateMachine.writeSnapshot(writer);
-            history.writeTo(writer);
-        });
+        StateFile.writeFile(path, state::writeSnapshot);
     }
 
-    ControllerStateMachine.Outcome applyEntry(LogEntryProto entry) {
-        byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        WireReader reader = new WireReader(bytes);
-        int formatVersion = reader.readByte();
-        if (formatVersion != RaftOptions.ENTRY_FORMAT_VERSION) {
-            throw new IllegalStateException("the Raft log entry with index=" + entry.getIndex() + " has formatVersion="
-                    + formatVersion + ", but this release reads only " + RaftOptions.ENTRY_FORMAT_VERSION);
-        }
-        var outcome = stateMachine.applyCommands(reader.readLong(), reader.readList(Command::readFrom));
-        if (outcome.delta() != null) {
-            history = history.appendVersion(outcome.delta().version(), bytes);
-        }
-        return outcome;
+    /** Returns null if the entry has no effect. */
+    @Nullable
+    StateChange applyEntry(LogEntryProto entry) {
+        StateChange change = StateChange.readFrom(
+                new WireReader(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+        boolean superseded = state.isSuperseded(change);
+        state = state.applyChange(change);
+        return superseded ? null : change;
     }
 
-    long getMetadataVersion() {
-        return stateMachine.getMetadata().getVersion();
-    }
-
-    AppliedState toAppliedState(long raftIndex, @Nullable MetadataDelta delta) {
-        return new AppliedState(
-                raftIndex,
-                stateMachine.getMetadata(),
-                history,
-                delta,
-                stateMachine.getTimeMillis(),
-                stateMachine.computeNextDeadlineMillis());
+    AppliedState toAppliedState(long raftIndex, @Nullable StateChange change) {
+        return new AppliedState(raftIndex, state, change);
     }
 }

@@ -2,12 +2,14 @@ package io.seqstore.controller.server;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.PlacementRule;
+import io.seqstore.controller.raft.AppliedState;
 import io.seqstore.controller.raft.RaftNode;
-import io.seqstore.controller.raft.RaftOptions;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
+import io.seqstore.controller.state.ControllerState;
+import io.seqstore.controller.state.Planner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,19 +20,32 @@ import java.util.concurrent.Executor;
 /** Keeps one Raft entry in flight, and gathers all commands that arrive meanwhile into the next. Not thread-safe. */
 public final class CommandQueue {
     private static final int MAX_QUEUED_BYTES = 32 << 20;
-    private static final int MAX_BATCH_BYTES = RaftOptions.MAX_ENTRY_BYTES - 64;
+    private static final int MAX_BATCH_BYTES = 4 << 20;
 
-    private record Submission(int commandCount, WireWriter encoded, CompletableFuture<WireWriter> response) {}
+    private record Submission(List<Command> commands, int byteCount, CompletableFuture<WireWriter> response) {}
 
     private final RaftNode raft;
     private final Executor executor;
     private final Queue<Submission> queue = new ArrayDeque<>();
+    private final Planner planner = new Planner(PlacementRule.DEFAULT);
+    private ControllerState state = ControllerState.EMPTY;
+    private long nextDeadlineMillis = Long.MAX_VALUE;
     private long queuedBytes;
     private boolean appending;
 
     public CommandQueue(RaftNode raft, Executor executor) {
         this.raft = raft;
         this.executor = executor;
+    }
+
+    public void followState(AppliedState applied) {
+        state = applied.state();
+        planner.followState(state, applied.change());
+        nextDeadlineMillis = planner.computeNextDeadlineMillis(state);
+    }
+
+    public boolean isPlanDue(long nowMillis) {
+        return nowMillis >= nextDeadlineMillis || nowMillis < state.getTimeMillis();
     }
 
     /** Completes on the executor, with the resulting metadata version and the {@link CommandResult}s. */
@@ -44,7 +59,7 @@ public final class CommandQueue {
             return CompletableFuture.failedFuture(
                     StoreException.ofOverload("the controller has queuedBytes=" + queuedBytes));
         }
-        Submission submission = new Submission(commands.size(), encoded, new CompletableFuture<>());
+        Submission submission = new Submission(commands, encoded.getLength(), new CompletableFuture<>());
         queue.add(submission);
         queuedBytes += encoded.getLength();
         if (!appending) {
@@ -57,22 +72,20 @@ public final class CommandQueue {
     private void appendBatch() {
         List<Submission> batch = new ArrayList<>();
         int batchBytes = 0;
-        while (!queue.isEmpty() && batchBytes + queue.element().encoded.getLength() <= MAX_BATCH_BYTES) {
+        while (!queue.isEmpty() && batchBytes + queue.element().byteCount <= MAX_BATCH_BYTES) {
             batch.add(queue.remove());
-            batchBytes += batch.getLast().encoded.getLength();
+            batchBytes += batch.getLast().byteCount;
         }
         queuedBytes -= batchBytes;
-        WireWriter entry = new WireWriter(batchBytes + 16)
-                .writeByte(RaftOptions.ENTRY_FORMAT_VERSION)
-                .writeLong(FaultPoints.getWallClockMillis());
-        entry.writeVarInt(batch.stream().mapToInt(Submission::commandCount).sum());
-        batch.forEach(
-                submission -> entry.writeRawBytes(submission.encoded.getBuffer(), 0, submission.encoded.getLength()));
-        raft.appendEntry(entry)
+        CompletableFuture.completedFuture(batch.stream()
+                        .flatMap(submission -> submission.commands.stream())
+                        .toList())
+                .thenCompose(
+                        commands -> commitPlan(planner.planChange(state, FaultPoints.getWallClockMillis(), commands)))
                 .whenCompleteAsync(
-                        (reply, failure) -> {
+                        (results, failure) -> {
                             if (failure == null) {
-                                completeSubmissions(batch, reply);
+                                completeSubmissions(batch, results);
                             } else {
                                 batch.forEach(submission -> submission.response.completeExceptionally(failure));
                             }
@@ -84,16 +97,24 @@ public final class CommandQueue {
                         executor);
     }
 
-    private static void completeSubmissions(List<Submission> batch, WireReader reply) {
-        long version = reply.readVarLong();
-        List<CommandResult> results = reply.readList(CommandResult::readFrom);
+    private CompletableFuture<List<CommandResult>> commitPlan(Planner.Plan plan) {
+        return raft.appendEntry(plan.change().writeTo(new WireWriter())).thenApply(reply -> {
+            if (!reply.readBoolean()) {
+                throw raft.createUnavailableError("the state changed while the entry was appended");
+            }
+            return plan.results();
+        });
+    }
+
+    private void completeSubmissions(List<Submission> batch, List<CommandResult> results) {
+        long version = state.getMetadata().getVersion();
         int offset = 0;
         for (Submission submission : batch) {
             submission.response.complete(new WireWriter()
                     .writeVarLong(version)
                     .writeCollection(
-                            results.subList(offset, offset + submission.commandCount), CommandResult::writeTo));
-            offset += submission.commandCount;
+                            results.subList(offset, offset + submission.commands.size()), CommandResult::writeTo));
+            offset += submission.commands.size();
         }
     }
 }

@@ -95,6 +95,7 @@ public final class MetadataPublisher {
                 96 + deltas.stream().mapToInt(delta -> delta.length).sum());
         state.toWitness()
                 .writeTo(response.writeVarLong(leaderTerm))
+                .writeLong(state.metadata().getChecksum())
                 .writeCollection(deltas, (delta, output) -> output.writeRawBytes(delta, 0, delta.length));
         open.message.respond(response);
         return true;

@@ -14,7 +14,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
 
-/** An input of {@link ControllerStateMachine}. Applying a command twice in a row has the effect of applying it once. */
+/** An input of {@link Planner}. Applying a command twice in a row has the effect of applying it once. */
 public sealed interface Command {
     void writeTo(WireWriter writer);
 

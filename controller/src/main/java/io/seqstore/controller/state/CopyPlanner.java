@@ -4,9 +4,7 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
-import io.seqstore.controller.allocation.NodeSelector;
+import io.seqstore.controller.allocation.PlacementRule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,9 +17,10 @@ final class CopyPlanner {
     static final long UNWRITABLE_DELAY_MILLIS = 5_000;
 
     private final MetadataEditor editor;
-    private long lastCopyId;
+    private final PlacementRule placementRule;
 
-    CopyPlanner(MetadataEditor editor) {
+    CopyPlanner(MetadataEditor editor, PlacementRule placementRule) {
+        this.placementRule = placementRule;
         this.editor = editor;
     }
 
@@ -37,7 +36,7 @@ final class CopyPlanner {
     }
 
     ShardMetadata assignCopy(ShardMetadata shard, String nodeName, long replacedCopyId) {
-        return shard.withAssignedCopy(AssignedCopy.of(++lastCopyId, nodeName)
+        return shard.withAssignedCopy(AssignedCopy.of(editor.allocateIds(IdSequence.COPY_ID, 1), nodeName)
                 .withReplacedCopyId(replacedCopyId)
                 .withSyncState(0, shard.primaryTerm() > 0));
     }
@@ -46,18 +45,6 @@ final class CopyPlanner {
     static ShardMetadata unassignCopy(ShardMetadata shard, String nodeName) {
         return shard.withInSyncCopies(shard.inSyncCopies())
                 .withAssignedCopies(filterCopies(shard, copy -> !copy.nodeName().equals(nodeName)));
-    }
-
-    void skipCopyIds() {
-        lastCopyId += Command.AcceptMetadataLoss.SKIPPED_COUNT;
-    }
-
-    void writeState(WireWriter writer) {
-        writer.writeVarLong(lastCopyId);
-    }
-
-    void readState(WireReader reader) {
-        lastCopyId = reader.readVarLong();
     }
 
     /** Ends each relocation that is complete or has lost a side. The target then is an ordinary copy. */
@@ -124,7 +111,7 @@ final class CopyPlanner {
         }
         ShardMetadata updated = shard;
         for (; missingCount > 0; missingCount--) {
-            String nodeName = NodeSelector.selectNode(editor.getPlacement(), updated, null);
+            String nodeName = placementRule.selectNode(editor.getPlacement(), updated);
             if (nodeName == null) {
                 pending.waitForNode();
                 break;

@@ -7,20 +7,28 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.PlacementIndex;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Holds the working metadata of one log entry, keeps the placement index current, and produces the entry's delta. */
+/** Holds the planner's working copy of the state, keeps the placement index current, and collects the edits of a plan. */
 final class MetadataEditor {
     private final PlacementIndex placement;
     private final Set<String> editedNodes = new TreeSet<>();
     private final Set<Long> editedIndices = new TreeSet<>();
     private final Set<ShardId> editedShards = new TreeSet<>();
     private final Set<EntryKey> editedEntries = new TreeSet<>();
+    private final Map<String, StateTable<?, ?>> tablesByKind = new TreeMap<>();
+    private final StateTable<String, Long> lastIds = createNumberTable("last_id", name -> name);
     private ClusterMetadata committed;
     private ClusterMetadata working;
 
@@ -42,8 +50,58 @@ final class MetadataEditor {
         return Math.max(working.getVersion(), committed.getVersion() + 1);
     }
 
-    /** Moves past every version that lost changes can have had, and records that under {@code key}. */
+    /** Declares unpublished state that survives a leader change. Call it in a constructor. {@code kind} is stored. */
+    <K extends Comparable<K>, V> StateTable<K, V> createTable(
+            String kind,
+            Function<String, K> keyParser,
+            Function<WireReader, V> decoder,
+            BiConsumer<V, WireWriter> encoder) {
+        var table = new StateTable<>(kind, keyParser, decoder, encoder);
+        tablesByKind.put(kind, table);
+        return table;
+    }
+
+    <K extends Comparable<K>> StateTable<K, Long> createNumberTable(String kind, Function<String, K> keyParser) {
+        return createTable(kind, keyParser, WireReader::readVarLong, (number, writer) -> writer.writeVarLong(number));
+    }
+
+    /** Returns the last id that was assigned, or 0. */
+    long getLastId(IdSequence sequence) {
+        return lastIds.getReadOnlyView().getOrDefault(sequence.name(), 0L);
+    }
+
+    /** Returns the last of the next {@code count} ids. */
+    long allocateIds(IdSequence sequence, long count) {
+        lastIds.put(sequence.name(), getLastId(sequence) + count);
+        return getLastId(sequence);
+    }
+
+    /** Follows a committed record of a table that this build knows. {@code value} is null if it was deleted. */
+    void loadRecord(EntryKey key, byte @Nullable [] value) {
+        StateTable<?, ?> table = tablesByKind.get(key.kind());
+        if (table != null) {
+            table.loadRecord(key.name(), value);
+        }
+    }
+
+    /** Follows committed metadata. {@code delta} leads to it, and is null if the working metadata is equal to it. */
+    void loadMetadata(ClusterMetadata metadata, @Nullable MetadataDelta delta) {
+        if (delta != null) {
+            placement.applyDelta(working, delta);
+        }
+        committed = metadata;
+        working = metadata;
+    }
+
+    void collectAccessedRecords(List<StateRecord> present, List<EntryKey> absent) {
+        tablesByKind.values().forEach(table -> table.collectAccessedRecords(present, absent));
+    }
+
+    /** Moves past every version and id that lost changes can have had, and records that under {@code key}. */
     void skipVersions(EntryKey key) {
+        for (IdSequence sequence : IdSequence.values()) {
+            allocateIds(sequence, Command.AcceptMetadataLoss.SKIPPED_COUNT);
+        }
         long version = getNextVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT;
         applyEdit(new MetadataDelta(
                 working.getVersion(),

@@ -13,15 +13,12 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /** Assigns incarnations, and detects empty and old disks from the log positions that nodes have reported. */
 final class NodeRegistry {
     /** {@code activeIncarnation} is the last one that is known to have recorded itself on the disk, or 0. */
-    private record Registration(
-            String nodeName, long processId, String diskId, long activeIncarnation, long logPosition) {
+    record Registration(String nodeName, long processId, String diskId, long activeIncarnation, long logPosition) {
         static Registration readFrom(WireReader reader) {
             return new Registration(
                     reader.readString(),
@@ -41,18 +38,18 @@ final class NodeRegistry {
     }
 
     private final MetadataEditor editor;
-    private final Map<String, Registration> registrations = new TreeMap<>();
-    private long lastIncarnation;
+    private final StateTable<String, Registration> registrations;
 
     NodeRegistry(MetadataEditor editor) {
         this.editor = editor;
+        registrations = editor.createTable("registration", name -> name, Registration::readFrom, Registration::writeTo);
     }
 
     long registerNode(Command.RegisterNode command, long nowMillis) {
         String name = command.descriptor().name();
         NodeMetadata node = editor.getMetadata().findNode(name);
         Registration previous = registrations.get(name);
-        long incarnation = lastIncarnation + 1;
+        long incarnation = editor.getLastId(IdSequence.INCARNATION) + 1;
         long oldestTrustedIncarnation = incarnation;
         if (node != null && previous != null) {
             if (previous.processId == command.processId()) {
@@ -81,7 +78,7 @@ final class NodeRegistry {
                         "node [" + name + "] holds shard copies: drain it before removing [data] from node.roles");
             }
         }
-        lastIncarnation = incarnation;
+        editor.allocateIds(IdSequence.INCARNATION, 1);
         registrations.put(
                 name,
                 new Registration(
@@ -174,17 +171,7 @@ final class NodeRegistry {
         editor.deleteNode(nodeName);
     }
 
-    void skipIncarnations() {
-        lastIncarnation += Command.AcceptMetadataLoss.SKIPPED_COUNT;
-    }
-
-    void writeState(WireWriter writer) {
-        writer.writeVarLong(lastIncarnation).writeCollection(registrations.values(), Registration::writeTo);
-    }
-
-    void readState(WireReader reader) {
-        lastIncarnation = reader.readVarLong();
-        reader.readList(Registration::readFrom)
-                .forEach(registration -> registrations.put(registration.nodeName, registration));
+    void importRegistration(Registration registration) {
+        registrations.put(registration.nodeName, registration);
     }
 }

@@ -11,12 +11,9 @@ import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.PlacementRule;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Applies the commands that concern one shard, and evaluates the shards that a log entry affected. */
@@ -24,13 +21,15 @@ final class ShardController {
     private final MetadataEditor editor;
     private final PrimarySelector primarySelector;
     private final CopyPlanner copyPlanner;
-    private final Map<ShardId, PendingShard> pendingShards = new TreeMap<>();
+    private final StateTable<ShardId, PendingShard> pendingShards;
     private final Set<ShardId> reportedShards = new TreeSet<>();
 
-    ShardController(MetadataEditor editor) {
+    ShardController(MetadataEditor editor, PlacementRule placementRule) {
         this.editor = editor;
         primarySelector = new PrimarySelector(editor);
-        copyPlanner = new CopyPlanner(editor);
+        copyPlanner = new CopyPlanner(editor, placementRule);
+        pendingShards =
+                editor.createTable("pending_shard", ShardId::parse, PendingShard::readFrom, PendingShard::writeTo);
     }
 
     void changeInSyncSet(InSyncRequest request) {
@@ -131,7 +130,6 @@ final class ShardController {
 
     /** After a loss of metadata, only the copies' reports show which of them is the most advanced. */
     void revokeAllPrimaries() {
-        copyPlanner.skipCopyIds();
         for (ShardMetadata shard : editor.getMetadata().getShards()) {
             getPendingShard(shard.shardId()).markMetadataLost();
             // A running copy reports only once per inSyncVersion, which it may have done for a lost one.
@@ -145,7 +143,7 @@ final class ShardController {
         Set<ShardId> shardIds = editor.collectAffectedShards();
         shardIds.addAll(reportedShards);
         reportedShards.clear();
-        pendingShards.forEach((shardId, pending) -> {
+        pendingShards.getReadOnlyView().forEach((shardId, pending) -> {
             if (clockMovedBack || editor.hasEditedNodes() || pending.getDeadlineMillis() <= nowMillis) {
                 shardIds.add(shardId);
             }
@@ -168,26 +166,13 @@ final class ShardController {
     }
 
     long computeNextDeadlineMillis() {
-        return pendingShards.values().stream()
+        return pendingShards.getReadOnlyView().values().stream()
                 .mapToLong(PendingShard::getDeadlineMillis)
                 .min()
                 .orElse(PendingShard.NEVER);
     }
 
-    void writeState(WireWriter writer) {
-        copyPlanner.writeState(writer);
-        writer.writeVarInt(pendingShards.size());
-        pendingShards.forEach((shardId, pending) -> pending.writeTo(writer.writeShardId(shardId)));
-    }
-
-    void readState(WireReader reader) {
-        copyPlanner.readState(reader);
-        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-            pendingShards.put(reader.readShardId(), PendingShard.readFrom(reader));
-        }
-    }
-
-    private PendingShard getPendingShard(ShardId shardId) {
+    PendingShard getPendingShard(ShardId shardId) {
         return pendingShards.computeIfAbsent(shardId, ignored -> new PendingShard());
     }
 

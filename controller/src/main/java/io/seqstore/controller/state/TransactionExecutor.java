@@ -10,10 +10,8 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,20 +19,21 @@ import java.util.TreeMap;
 /** Applies transactions atomically, and at most once among the most recent {@link #REMEMBERED_TRANSACTIONS}. */
 final class TransactionExecutor {
     private static final int REMEMBERED_TRANSACTIONS = 16_384;
+    private static final int EVICTION_BATCH_SIZE = 1_024;
     private static final int MAX_SHARDS_PER_DATA_NODE = 1_000;
     private static final int MAX_ENTRIES_PER_KIND = 50_000;
     private static final int MAX_MAPPING_HISTORY_CHARS = 16 << 20;
 
     private final MetadataEditor editor;
-    private final LinkedHashSet<Long> committedTransactionIds = new LinkedHashSet<>();
-    private long lastIndexId;
+    private final StateTable<Long, Long> commitVersionsByTransactionId;
 
     TransactionExecutor(MetadataEditor editor) {
         this.editor = editor;
+        commitVersionsByTransactionId = editor.createNumberTable("transaction", Long::valueOf);
     }
 
     void executeTransaction(Command.Transaction transaction, long nowMillis) {
-        if (committedTransactionIds.contains(transaction.transactionId())) {
+        if (commitVersionsByTransactionId.get(transaction.transactionId()) != null) {
             return;
         }
         ClusterMetadata metadata = editor.getMetadata();
@@ -44,23 +43,15 @@ final class TransactionExecutor {
             metadata = metadata.applyDelta(edits.getLast());
         }
         edits.forEach(editor::applyEdit);
-        committedTransactionIds.add(transaction.transactionId());
-        if (committedTransactionIds.size() > REMEMBERED_TRANSACTIONS) {
-            committedTransactionIds.removeFirst();
+        commitVersionsByTransactionId.put(transaction.transactionId(), editor.getNextVersion());
+        Map<Long, Long> commitVersions = commitVersionsByTransactionId.getReadOnlyView();
+        if (commitVersions.size() >= REMEMBERED_TRANSACTIONS + EVICTION_BATCH_SIZE) {
+            commitVersions.keySet().stream()
+                    .sorted(Comparator.comparing(transactionId -> commitVersions.getOrDefault(transactionId, 0L)))
+                    .limit(EVICTION_BATCH_SIZE)
+                    .toList()
+                    .forEach(commitVersionsByTransactionId::remove);
         }
-    }
-
-    void skipIndexIds() {
-        lastIndexId += Command.AcceptMetadataLoss.SKIPPED_COUNT;
-    }
-
-    void writeState(WireWriter writer) {
-        writer.writeVarLong(lastIndexId).writeCollection(committedTransactionIds, (id, output) -> output.writeLong(id));
-    }
-
-    void readState(WireReader reader) {
-        lastIndexId = reader.readVarLong();
-        committedTransactionIds.addAll(reader.readList(WireReader::readLong));
     }
 
     private MetadataDelta computeEdit(ClusterMetadata metadata, MetadataChange change, long nowMillis) {
@@ -123,7 +114,7 @@ final class TransactionExecutor {
                             + " per data node)");
         }
         return new IndexMetadata(
-                ++lastIndexId,
+                editor.allocateIds(IdSequence.INDEX_ID, 1),
                 create.name(),
                 nowMillis,
                 settings,

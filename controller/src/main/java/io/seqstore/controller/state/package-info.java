@@ -1,5 +1,5 @@
 /**
- * The replicated state machine. A log entry first applies its commands, then evaluates each affected shard: {@link
+ * The replicated state and its planner. A plan first applies its commands, then evaluates each affected shard: {@link
  * io.seqstore.controller.state.PrimarySelector} names its primary and {@link io.seqstore.controller.state.CopyPlanner}
  * its copies. One entry therefore holds the failure of a rack together with all its promotions.
  */

@@ -5,24 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.state.Command;
-import io.seqstore.controller.state.ControllerStateMachine;
+import io.seqstore.controller.state.ControllerState;
+import io.seqstore.controller.state.Planner;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
     private final FailureDetector detector = new FailureDetector(1_500);
-    private final ControllerStateMachine state = new ControllerStateMachine();
+    private final Planner planner = new Planner(PlacementRule.DEFAULT);
+    private ControllerState state = ControllerState.EMPTY;
 
     @BeforeEach
     void registerNodes() {
         for (String name : List.of("a", "b", "c")) {
             var descriptor =
                     new NodeDescriptor(name, "rack", name, new Endpoint(name, 1), new Endpoint(name, 2), false, true);
-            state.applyCommands(1, List.of(new Command.RegisterNode(descriptor, 0, 1, "disk", 0, 0)));
+            commitCommands(List.of(new Command.RegisterNode(descriptor, 0, 1, "disk", 0, 0)));
         }
         advanceTime(1_000, "a", "b", "c");
     }
@@ -50,7 +53,7 @@ class FailureDetectorTest {
     void forgetsARemovedNode() {
         detector.recordHeartbeat("c", new Heartbeat(3, false, 7, ClusterWitness.NONE));
         advanceTime(1_600, "a", "b");
-        state.applyCommands(1, List.of(new Command.RemoveNode("c")));
+        commitCommands(List.of(new Command.RemoveNode("c")));
         detector.removeDepartedNodes(state.getMetadata());
         assertThat(detector.collectLogPositions()).isEmpty();
     }
@@ -70,11 +73,15 @@ class FailureDetectorTest {
                         name,
                         new Heartbeat(state.getMetadata().getNode(name).incarnation(), false, 0, ClusterWitness.NONE));
             }
-            state.applyCommands(1, detector.computeStateChanges(state.getMetadata()));
+            commitCommands(detector.computeStateChanges(state.getMetadata()));
         }
         return state.getMetadata().getNodes().stream()
                 .filter(node -> !node.isReachable())
                 .map(NodeMetadata::name)
                 .toList();
+    }
+
+    private void commitCommands(List<Command> commands) {
+        state = state.applyChange(planner.planChange(state, 1, commands).change());
     }
 }

@@ -48,7 +48,7 @@ class AllocationTest {
                         - 1)
                 .summaryStatistics();
         WireWriter snapshot = new WireWriter();
-        cluster.getStateMachine().writeSnapshot(snapshot);
+        cluster.getState().writeSnapshot(snapshot);
         System.out.printf(
                 "peers=%s copies=%s primaries=%s snapshotBytes=%d%n",
                 peerCounts, countCopies(cluster), countPrimaries(cluster), snapshot.getLength());

@@ -15,6 +15,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.server.RebalanceScheduler;
 import java.util.ArrayList;
@@ -30,7 +31,8 @@ import java.util.stream.Stream;
 /** A state machine with idealized nodes, which answer every metadata change at once and as the protocol requires. */
 final class ModelCluster {
     private final Set<Command> sentReports = new HashSet<>();
-    private final ControllerStateMachine stateMachine = new ControllerStateMachine();
+    private final Planner planner = new Planner(PlacementRule.DEFAULT);
+    private ControllerState state = ControllerState.EMPTY;
     private BiConsumer<Long, List<? extends Command>> entryListener = (timeMillis, commands) -> {};
     private long nowMillis = 1_000_000;
     private long lastUniqueId;
@@ -45,8 +47,8 @@ final class ModelCluster {
                 .toList());
     }
 
-    ControllerStateMachine getStateMachine() {
-        return stateMachine;
+    ControllerState getState() {
+        return state;
     }
 
     void setEntryListener(BiConsumer<Long, List<? extends Command>> listener) {
@@ -54,7 +56,7 @@ final class ModelCluster {
     }
 
     ClusterMetadata getMetadata() {
-        return stateMachine.getMetadata();
+        return state.getMetadata();
     }
 
     int getEntryCount() {
@@ -76,16 +78,17 @@ final class ModelCluster {
 
     List<CommandResult> applyCommands(List<? extends Command> commands) {
         long startNanos = System.nanoTime();
-        ControllerStateMachine.Outcome outcome = stateMachine.applyCommands(nowMillis, commands);
+        Planner.Plan plan = planner.planChange(state, nowMillis, commands);
+        state = state.applyChange(plan.change());
         applyNanos += System.nanoTime() - startNanos;
         entryCount++;
-        if (outcome.delta() != null) {
+        if (plan.change().delta() != null) {
             WireWriter writer = new WireWriter();
-            outcome.delta().writeTo(writer);
+            plan.change().delta().writeTo(writer);
             deltaBytes += writer.getLength();
         }
         entryListener.accept(nowMillis, commands);
-        return outcome.results();
+        return plan.results();
     }
 
     long applyCommand(Command command) {
@@ -99,7 +102,7 @@ final class ModelCluster {
     /** Like the leader, it appends an entry only if the state machine has a deadline that is due. */
     void advanceTime(long millis) {
         nowMillis += millis;
-        if (stateMachine.computeNextDeadlineMillis() <= nowMillis || millis < 0) {
+        if (planner.computeNextDeadlineMillis(state) <= nowMillis || millis < 0) {
             applyCommand(new Command.Tick());
         }
     }

@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.server.RebalanceScheduler;
 import java.util.List;
@@ -23,7 +24,9 @@ class RandomizedControllerTest {
     private static final int CLUSTER_SIZE = 7;
 
     private final ModelCluster cluster = new ModelCluster(CLUSTER_SIZE, 3);
-    private byte[] snapshot = encodeSnapshot(cluster.getStateMachine());
+    private final Planner follower = new Planner(PlacementRule.DEFAULT);
+    private StateChange lastChange;
+    private byte[] snapshot = encodeSnapshot(cluster.getState());
 
     @RepeatedTest(40)
     void replicasAgreeAcrossSnapshotsAndTheClusterConverges(RepetitionInfo repetition) {
@@ -63,18 +66,29 @@ class RandomizedControllerTest {
         }
     }
 
-    /** Replays the encoded entry on a replica restored from the previous snapshot, and checks the invariants. */
+    /** Plans the entry again from the previous snapshot and on a follower, and checks the invariants. */
     private void verifyEntry(long timeMillis, List<? extends Command> commands) {
-        ControllerStateMachine replica = ControllerStateMachine.readSnapshot(new WireReader(snapshot));
-        ClusterMetadata before = replica.getMetadata();
-        MetadataDelta delta = replica.applyCommands(
-                        timeMillis,
-                        new WireWriter()
-                                .writeCollection(commands, Command::writeTo)
-                                .toReader()
-                                .readList(Command::readFrom))
-                .delta();
-        snapshot = encodeSnapshot(cluster.getStateMachine());
+        ControllerState restored = ControllerState.readSnapshot(new WireReader(snapshot));
+        ClusterMetadata before = restored.getMetadata();
+        List<Command> decoded = new WireWriter()
+                .writeCollection(commands, Command::writeTo)
+                .toReader()
+                .readList(Command::readFrom);
+        StateChange change = new Planner(PlacementRule.DEFAULT)
+                .planChange(restored, timeMillis, decoded)
+                .change();
+        follower.followState(restored, lastChange);
+        assertThat(follower.computeNextDeadlineMillis(restored))
+                .isEqualTo(new Planner(PlacementRule.DEFAULT).computeNextDeadlineMillis(restored));
+        if (change.sequence() % 5 == 0) {
+            assertThat(follower.planChange(restored, timeMillis, decoded).change())
+                    .isEqualTo(change);
+        }
+        lastChange = change;
+        ControllerState replica = restored.applyChange(
+                StateChange.readFrom(change.writeTo(new WireWriter()).toReader()));
+        MetadataDelta delta = change.delta();
+        snapshot = encodeSnapshot(cluster.getState());
         assertThat(encodeSnapshot(replica)).isEqualTo(snapshot);
         ClusterMetadata after = delta == null ? before : before.applyDelta(delta);
         assertThat(after.computeDeltaFrom(ClusterMetadata.EMPTY))
@@ -94,9 +108,9 @@ class RandomizedControllerTest {
         }
     }
 
-    private static byte[] encodeSnapshot(ControllerStateMachine stateMachine) {
+    private static byte[] encodeSnapshot(ControllerState state) {
         WireWriter writer = new WireWriter();
-        stateMachine.writeSnapshot(writer);
+        state.writeSnapshot(writer);
         return writer.toByteArray();
     }
 }

@@ -6,9 +6,11 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
-import io.seqstore.controller.state.ControllerStateMachine;
+import io.seqstore.controller.state.ControllerState;
+import io.seqstore.controller.state.Planner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +33,8 @@ public final class SimulatedController {
     private final Scheduler scheduler;
     private final Map<String, Long> lastHeartbeatMillisByNode = new HashMap<>();
     private final List<BiConsumer<ShardMetadata, ShardMetadata>> shardListeners = new ArrayList<>();
-    private ControllerStateMachine stateMachine = new ControllerStateMachine();
+    private Planner planner = new Planner(PlacementRule.DEFAULT);
+    private ControllerState state = ControllerState.EMPTY;
     private final List<Command> queuedCommands = new ArrayList<>();
     private boolean hasQuorum = true;
     private long batchMillis;
@@ -42,7 +45,7 @@ public final class SimulatedController {
         this.scheduler = scheduler;
         scheduler.scheduleRepeatedly(HEARTBEAT_MILLIS, () -> {
             cluster.getNodes().forEach(this::exchangeHeartbeat);
-            if (stateMachine.computeNextDeadlineMillis() <= scheduler.getWallClockMillis() + clockOffsetMillis) {
+            if (planner.computeNextDeadlineMillis(state) <= scheduler.getWallClockMillis() + clockOffsetMillis) {
                 commitCommand(new Command.Tick());
             }
             return true;
@@ -50,7 +53,7 @@ public final class SimulatedController {
     }
 
     public ClusterMetadata getMetadata() {
-        return stateMachine.getMetadata();
+        return state.getMetadata();
     }
 
     public boolean hasQuorum() {
@@ -95,8 +98,9 @@ public final class SimulatedController {
     /** Replaces the state machine with one restored from its snapshot, as on a new leader. */
     public void restoreFromSnapshot() {
         WireWriter snapshot = new WireWriter();
-        stateMachine.writeSnapshot(snapshot);
-        stateMachine = ControllerStateMachine.readSnapshot(snapshot.toReader());
+        state.writeSnapshot(snapshot);
+        state = ControllerState.readSnapshot(snapshot.toReader());
+        planner = new Planner(PlacementRule.DEFAULT);
     }
 
     /** Commits a verdict of the failure detector, which may be wrong, or a node's shutdown announcement. */
@@ -116,9 +120,9 @@ public final class SimulatedController {
             return OptionalLong.empty();
         }
         ClusterMetadata previous = getMetadata();
-        ControllerStateMachine.Outcome outcome =
-                stateMachine.applyCommands(scheduler.getWallClockMillis() + clockOffsetMillis, commands);
-        MetadataDelta delta = outcome.delta();
+        Planner.Plan plan = planner.planChange(state, scheduler.getWallClockMillis() + clockOffsetMillis, commands);
+        state = state.applyChange(plan.change());
+        MetadataDelta delta = plan.change().delta();
         if (delta != null) {
             scheduler.traceEvent(ADDRESS, commands, delta.changedShards());
             for (ShardMetadata shard : delta.changedShards()) {
@@ -130,7 +134,7 @@ public final class SimulatedController {
             cluster.getNodes().forEach(this::publishMetadata);
             cluster.getClient().publishMetadata(getMetadata());
         }
-        CommandResult result = outcome.results().getLast();
+        CommandResult result = plan.results().getLast();
         return result.failure() == null ? OptionalLong.of(result.value()) : OptionalLong.empty();
     }
 

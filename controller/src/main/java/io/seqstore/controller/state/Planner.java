@@ -1,0 +1,147 @@
+package io.seqstore.controller.state;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.controller.allocation.PlacementRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns commands into the {@link StateChange} that the leader commits. A plan is a function of the state, the time and the
+ * commands; the fields only cache one state in decoded and indexed form. Not thread-safe.
+ */
+public final class Planner {
+    /** {@code results} has one element per command, and holds only if {@code change} takes effect. */
+    public record Plan(List<CommandResult> results, StateChange change) {}
+
+    private final PlacementRule placementRule;
+    private MetadataEditor editor;
+    private NodeRegistry nodes;
+    private ShardController shards;
+    private TransactionExecutor transactions;
+
+    /** The checksum of the state that the cache holds. Empty while a plan runs, and after one has thrown. */
+    private OptionalLong cachedChecksum;
+
+    public Planner(PlacementRule placementRule) {
+        this.placementRule = placementRule;
+        loadState(ControllerState.EMPTY);
+    }
+
+    /**
+     * Updates the cache, so that a follower's first plan after an election does not visit every shard.
+     *
+     * @param change the change that led to {@code state}, if it is known
+     */
+    public void followState(ControllerState state, @Nullable StateChange change) {
+        if (isCached(state.getChecksum())) {
+            editor.loadMetadata(state.getMetadata(), null);
+        } else if (change != null && isCached(change.baseChecksum()) && change.checksum() == state.getChecksum()) {
+            editor.loadMetadata(state.getMetadata(), change.delta());
+            change.deletedRecords().forEach(key -> editor.loadRecord(key, null));
+            change.changedRecords().forEach(record -> editor.loadRecord(record.key(), record.copyBytes()));
+            cachedChecksum = OptionalLong.of(state.getChecksum());
+        } else {
+            loadState(state);
+        }
+    }
+
+    /** Returns the time at which a timeout needs a plan, even without commands, or {@code Long.MAX_VALUE}. */
+    public long computeNextDeadlineMillis(ControllerState state) {
+        followState(state, null);
+        return shards.computeNextDeadlineMillis();
+    }
+
+    /** {@code nowMillis} is the leader's clock; safety does not depend on it. */
+    public Plan planChange(ControllerState state, long nowMillis, List<? extends Command> commands) {
+        followState(state, null);
+        cachedChecksum = OptionalLong.empty();
+        boolean clockMovedBack = nowMillis < state.getTimeMillis();
+        if (clockMovedBack) {
+            nodes.clampStateTimes(nowMillis);
+        }
+        List<CommandResult> results = new ArrayList<>(commands.size());
+        for (Command command : commands) {
+            try {
+                results.add(new CommandResult(applyCommand(command, nowMillis), null));
+            } catch (StoreException e) {
+                results.add(new CommandResult(0, e));
+            }
+        }
+        shards.evaluateShards(nowMillis, clockMovedBack);
+        List<StateRecord> present = new ArrayList<>();
+        List<EntryKey> absent = new ArrayList<>();
+        editor.collectAccessedRecords(present, absent);
+        StateChange change = state.createChange(nowMillis, getMetadata(), editor.commitEdits(), present, absent);
+        cachedChecksum = OptionalLong.of(change.checksum());
+        return new Plan(results, change);
+    }
+
+    private boolean isCached(long checksum) {
+        return cachedChecksum.equals(OptionalLong.of(checksum));
+    }
+
+    private void loadState(ControllerState state) {
+        cachedChecksum = OptionalLong.empty();
+        editor = new MetadataEditor(state.getMetadata());
+        nodes = new NodeRegistry(editor);
+        shards = new ShardController(editor, placementRule);
+        transactions = new TransactionExecutor(editor);
+        for (StateRecord record : state.getRecords()) {
+            editor.loadRecord(record.key(), record.copyBytes());
+        }
+        cachedChecksum = OptionalLong.of(state.getChecksum());
+    }
+
+    private ClusterMetadata getMetadata() {
+        return editor.getMetadata();
+    }
+
+    private long applyCommand(Command command, long timeMillis) {
+        switch (command) {
+            case Command.RegisterNode register -> {
+                return nodes.registerNode(register, timeMillis);
+            }
+            case Command.InitializeCluster initialize -> {
+                if (getMetadata().getClusterUuid().isEmpty()) {
+                    editor.setClusterUuid(initialize.clusterUuid());
+                }
+            }
+            case Command.Tick() -> {}
+            case Command.SetNodeState set -> nodes.setNodeState(set, timeMillis);
+            case Command.RecordLogPosition position ->
+                nodes.recordActivity(position.nodeName(), position.incarnation(), position.logPosition());
+            case Command.SetDraining set -> nodes.updateNode(set.nodeName(), node -> node.withDraining(set.draining()));
+            case Command.SetDiskState set ->
+                nodes.updateNode(set.nodeName(), node -> node.withDiskState(set.diskState()));
+            case Command.SetLinksImpaired set ->
+                nodes.updateNode(set.nodeName(), node -> node.withLinksImpaired(set.linksImpaired()));
+            case Command.RemoveNode remove -> nodes.removeNode(remove.nodeName());
+            case Command.Transaction transaction -> transactions.executeTransaction(transaction, timeMillis);
+            case Command.ChangeInSyncSet change -> {
+                change.request()
+                        .inSyncCopies()
+                        .forEach(copy -> nodes.recordActivity(copy.nodeName(), copy.incarnation(), 0));
+                shards.changeInSyncSet(change.request());
+            }
+            case Command.ReportCopy(CopyReport report) -> {
+                nodes.recordActivity(report.nodeName(), report.incarnation(), 0);
+                shards.recordCopyReport(report);
+            }
+            case Command.MoveCopy move -> shards.moveCopy(move);
+            case Command.MovePrimary move -> shards.movePrimary(move);
+            case Command.PromoteStaleCopy promote -> shards.promoteStaleCopy(promote);
+            case Command.AcceptMetadataLoss accept -> {
+                if (!accept.isAppliedIn(getMetadata())) {
+                    editor.skipVersions(accept.getEntryKey());
+                    shards.revokeAllPrimaries();
+                }
+            }
+        }
+        return 0;
+    }
+}

@@ -223,6 +223,8 @@ final class HitFields {
             output.add(format.formatValue(value));
         } else if (value.type() == ValueType.LONG) {
             output.add(value.number());
+        } else if (value.type() == ValueType.UNSIGNED_LONG) {
+            output.add(value.toDecimal().toBigInteger());
         } else {
             output.add(value.toDouble());
         }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
@@ -45,8 +44,7 @@ final class SourceValues {
     }
 
     private void collectValue(JsonNode node, List<JsonNode> values) {
-        boolean isNumberField =
-                mapping.kind() == FieldKind.LONG || mapping.kind().isFloatingPoint();
+        boolean isNumberField = mapping.kind().isInteger() || mapping.kind().isFloatingPoint();
         if (node.isNull() || (isNumberField && node.isTextual() && node.asText().isEmpty())) {
             if (mapping.getNullValue() != null) {
                 values.add(TextNode.valueOf(mapping.getNullValue()));

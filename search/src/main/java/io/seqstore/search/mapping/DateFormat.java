@@ -19,72 +19,80 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
-import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQueries;
 import java.time.temporal.WeekFields;
 import java.util.Arrays;
+import java.util.IllformedLocaleException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An Elasticsearch date format: named formats or java.time patterns, separated by "||". Immutable. */
 public final class DateFormat {
-    private static final String MILLISECOND_PATTERN = "uuuu-MM-dd'T'HH:mm:ss.SSSXXX";
-    private static final String ZONE_PATTERN = "[XXX][XX][X][VV]";
-    private static final WeekFields WEEK_FIELDS = WeekFields.of(Locale.ENGLISH);
-    private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
-    private static final Map<String, String> NAMED_PATTERNS = Map.ofEntries(
-            Map.entry("basic_date", "uuuuMMdd"),
-            Map.entry("basic_date_time", "uuuuMMdd'T'HHmmss.SSSXX"),
-            Map.entry("basic_date_time_no_millis", "uuuuMMdd'T'HHmmssXX"),
-            Map.entry("date", "uuuu-MM-dd"),
-            Map.entry("date_hour", "uuuu-MM-dd'T'HH"),
-            Map.entry("date_hour_minute", "uuuu-MM-dd'T'HH:mm"),
-            Map.entry("date_hour_minute_second", "uuuu-MM-dd'T'HH:mm:ss"),
-            Map.entry("date_hour_minute_second_fraction", "uuuu-MM-dd'T'HH:mm:ss.SSS"),
-            Map.entry("date_hour_minute_second_millis", "uuuu-MM-dd'T'HH:mm:ss.SSS"),
-            Map.entry("date_time", MILLISECOND_PATTERN),
-            Map.entry("date_time_no_millis", "uuuu-MM-dd'T'HH:mm:ssXXX"),
-            Map.entry("hour", "HH"),
-            Map.entry("hour_minute", "HH:mm"),
-            Map.entry("hour_minute_second", "HH:mm:ss"),
-            Map.entry("hour_minute_second_millis", "HH:mm:ss.SSS"),
-            Map.entry("ordinal_date", "uuuu-DDD"),
-            Map.entry("year", "uuuu"),
-            Map.entry("year_month", "uuuu-MM"),
-            Map.entry("year_month_day", "uuuu-MM-dd"));
+    private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{0,9})?");
+    private static final Pattern NEGATIVE_INTEGER = Pattern.compile("-\\d+");
 
+    public static final Locale DEFAULT_LOCALE = NamedDateFormats.ISO_LOCALE;
     public static final DateFormat DEFAULT = forPattern("strict_date_optional_time||epoch_millis");
     public static final DateFormat DEFAULT_NANOS = forPattern("strict_date_optional_time_nanos||epoch_millis");
 
     private final String pattern;
+    private final Locale locale;
     private final List<Alternative> alternatives;
 
-    private DateFormat(String pattern, List<Alternative> alternatives) {
+    private DateFormat(String pattern, Locale locale, List<Alternative> alternatives) {
         this.pattern = pattern;
+        this.locale = locale;
         this.alternatives = alternatives;
     }
 
     /** Throws a status 400 error if {@code pattern} is invalid. */
     public static DateFormat forPattern(String pattern) {
+        return forPattern(pattern, DEFAULT_LOCALE);
+    }
+
+    /** @param locale selects the names of months and days in a java.time pattern, and the first day of its weeks */
+    public static DateFormat forPattern(String pattern, Locale locale) {
         try {
+            // Elasticsearch 6 marked java.time patterns with the prefix "8".
             return new DateFormat(
                     pattern,
-                    Arrays.stream(pattern.split("\\|\\|", -1))
-                            .map(DateFormat::createAlternative)
+                    locale,
+                    Arrays.stream(pattern.replaceFirst("^8", "").split("\\|\\|", -1))
+                            .map(String::trim)
+                            // Without a locale, OpenSearch reads abbreviations where a pattern asks for full names.
+                            .flatMap(text -> Stream.of(text, text.replaceAll("(M{3})M|(E{3})E", "$1$2"))
+                                    .distinct())
+                            .map(text -> createAlternative(text, locale))
                             .toList());
         } catch (IllegalArgumentException e) {
             throw new StoreException(
                     400, "illegal_argument_exception", "Invalid format: [" + pattern + "]: " + e.getMessage(), e);
         }
+    }
+
+    /** Parses the {@code locale} of a mapping, such as "de" or "en_US", or throws a status 400 error. */
+    public static Locale parseLocale(String text) {
+        try {
+            return text.isEmpty() || text.equalsIgnoreCase("root")
+                    ? DEFAULT_LOCALE
+                    : new Locale.Builder()
+                            .setLanguageTag(text.replace('_', '-'))
+                            .build();
+        } catch (IllformedLocaleException e) {
+            throw new StoreException(400, "illegal_argument_exception", "invalid [locale] value [" + text + "]", e);
+        }
+    }
+
+    public Locale getLocale() {
+        return locale;
     }
 
     public String getPattern() {
@@ -133,7 +141,7 @@ public final class DateFormat {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof DateFormat format && pattern.equals(format.pattern);
+        return other instanceof DateFormat format && pattern.equals(format.pattern) && locale.equals(format.locale);
     }
 
     @Override
@@ -141,73 +149,39 @@ public final class DateFormat {
         return pattern.hashCode();
     }
 
-    private static Alternative createAlternative(String text) {
-        if (text.isBlank()) {
+    private static Alternative createAlternative(String text, Locale locale) {
+        if (text.isEmpty()) {
             throw new IllegalArgumentException("an alternative is empty");
         }
         boolean strict = text.startsWith("strict_");
         String name = strict ? text.substring("strict_".length()) : text;
         return switch (name) {
             case "epoch_millis" -> new Epoch(3);
+            case "epoch_micros" -> new Epoch(6);
             case "epoch_second" -> new Epoch(0);
             case "date_optional_time", "iso8601", "rfc3339_lenient" ->
-                new Calendar(createIsoParser(strict), compilePattern(MILLISECOND_PATTERN), true);
-            case "date_optional_time_nanos" -> new Calendar(createIsoParser(true), createNanosecondPrinter(), true);
+                new Calendar(
+                        NamedDateFormats.createIsoParser(strict || !name.startsWith("date"), name.startsWith("rfc")),
+                        NamedDateFormats.createPrinter("uuuu-MM-dd'T'HH:mm:ss.SSSXXX"),
+                        true);
+            case "date_optional_time_nanos" ->
+                new Calendar(
+                        NamedDateFormats.createIsoParser(true, false),
+                        NamedDateFormats.createNanosecondPrinter(),
+                        true);
             default -> {
-                String namedPattern = NAMED_PATTERNS.get(name);
+                String namedPattern = NamedDateFormats.findPattern(name);
                 if (namedPattern != null) {
-                    boolean fixedWidth = strict || name.startsWith("basic_");
                     yield new Calendar(
-                            createNamedParser(namedPattern, fixedWidth), compilePattern(namedPattern), false);
+                            NamedDateFormats.createParser(name, strict),
+                            NamedDateFormats.createPrinter(namedPattern),
+                            false);
                 }
-                // Elasticsearch 6 marked java.time patterns with the prefix "8".
-                DateTimeFormatter formatter = compilePattern(text.replaceFirst("^8", ""));
+                DateTimeFormatter formatter =
+                        DateTimeFormatter.ofPattern(text, locale).withResolverStyle(ResolverStyle.STRICT);
                 yield new Calendar(formatter, formatter, false);
             }
         };
-    }
-
-    private static DateTimeFormatter compilePattern(String pattern) {
-        return buildFormatter(new DateTimeFormatterBuilder().appendPattern(pattern));
-    }
-
-    /** A named format accepts up to nine fraction digits and each form of an offset, whatever it prints. */
-    private static DateTimeFormatter createNamedParser(String pattern, boolean fixedWidth) {
-        String fields = pattern.replaceAll("\\.SSS|X", "");
-        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder()
-                .appendPattern(fixedWidth ? fields : fields.replaceAll("([MdHms])\\1", "$1"));
-        if (pattern.contains(".SSS")) {
-            builder.appendFraction(NANO_OF_SECOND, 0, 9, true);
-        }
-        return buildFormatter(builder.appendPattern(pattern.endsWith("X") ? ZONE_PATTERN : ""));
-    }
-
-    private static DateTimeFormatter createNanosecondPrinter() {
-        return buildFormatter(new DateTimeFormatterBuilder()
-                .appendPattern("uuuu-MM-dd'T'HH:mm:ss")
-                .appendFraction(NANO_OF_SECOND, 3, 9, true)
-                .appendOffsetId());
-    }
-
-    private static DateTimeFormatter createIsoParser(boolean strict) {
-        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().appendValue(YEAR, 4);
-        List<ChronoField> fields = List.of(MONTH_OF_YEAR, DAY_OF_MONTH, HOUR_OF_DAY, MINUTE_OF_HOUR, SECOND_OF_MINUTE);
-        for (int index = 0; index < fields.size(); index++) {
-            builder.optionalStart()
-                    .appendLiteral("--T::".charAt(index))
-                    .appendValue(fields.get(index), strict ? 2 : 1, 2, SignStyle.NOT_NEGATIVE);
-        }
-        for (char separator : new char[] {'.', ','}) {
-            builder.optionalStart()
-                    .appendLiteral(separator)
-                    .appendFraction(NANO_OF_SECOND, 1, 9, false)
-                    .optionalEnd();
-        }
-        return buildFormatter(builder.optionalEnd().optionalEnd().appendPattern(ZONE_PATTERN));
-    }
-
-    private static DateTimeFormatter buildFormatter(DateTimeFormatterBuilder builder) {
-        return builder.toFormatter(Locale.ENGLISH).withResolverStyle(ResolverStyle.STRICT);
     }
 
     private sealed interface Alternative {
@@ -253,8 +227,16 @@ public final class DateFormat {
             if (present == null || position.getIndex() != text.length()) {
                 return null;
             }
-            TemporalAccessor resolved = parser.parse(text);
-            LocalDate date = resolveDate(resolved);
+            // A negative integer is an epoch time, not a year.
+            if (iso && NEGATIVE_INTEGER.matcher(text).matches()) {
+                return null;
+            }
+            // Only the smart resolver accepts 24:00, the end of a day. It would also accept February 30.
+            TemporalAccessor resolved = (getField(present, HOUR_OF_DAY, 0) == 24
+                            ? parser.withResolverStyle(ResolverStyle.SMART)
+                            : parser)
+                    .parse(text);
+            LocalDate date = resolveDate(resolved, WeekFields.of(parser.getLocale()));
             LocalTime time = LocalTime.of(
                     getField(resolved, HOUR_OF_DAY, getField(resolved, ChronoField.HOUR_OF_AMPM, roundUp ? 23 : 0)),
                     getField(present, MINUTE_OF_HOUR, roundUp ? 59 : 0),
@@ -270,20 +252,21 @@ public final class DateFormat {
         }
 
         /** Completes the fields that java.time leaves unresolved: a year without an era, and a partial date. */
-        private static LocalDate resolveDate(TemporalAccessor fields) {
+        private static LocalDate resolveDate(TemporalAccessor fields, WeekFields weeks) {
             LocalDate date = fields.query(TemporalQueries.localDate());
             if (date != null) {
                 return date;
             }
-            int weekBasedYear = getField(fields, WEEK_FIELDS.weekBasedYear(), 1970);
+            int weekBasedYear = getField(fields, weeks.weekBasedYear(), 1970);
             int year = getField(fields, YEAR, getField(fields, ChronoField.YEAR_OF_ERA, weekBasedYear));
-            TemporalField week = WEEK_FIELDS.weekOfWeekBasedYear();
+            TemporalField week = weeks.weekOfWeekBasedYear();
             if (fields.isSupported(ChronoField.DAY_OF_YEAR)) {
                 return LocalDate.ofYearDay(year, getField(fields, ChronoField.DAY_OF_YEAR, 1));
-            } else if (fields.isSupported(week) && !fields.isSupported(DAY_OF_MONTH)) {
-                return LocalDate.of(year, 1, 1)
-                        .with(WEEK_FIELDS.dayOfWeek(), getField(fields, WEEK_FIELDS.dayOfWeek(), 1))
-                        .plusWeeks(fields.getLong(week) - 1);
+            } else if ((fields.isSupported(week) || fields.isSupported(weeks.weekBasedYear()))
+                    && !fields.isSupported(MONTH_OF_YEAR)) {
+                return LocalDate.of(year, 1, weeks.getMinimalDaysInFirstWeek())
+                        .with(weeks.dayOfWeek(), getField(fields, weeks.dayOfWeek(), 1))
+                        .plusWeeks(getField(fields, week, 1) - 1L);
             }
             return LocalDate.of(year, getField(fields, MONTH_OF_YEAR, 1), getField(fields, DAY_OF_MONTH, 1));
         }

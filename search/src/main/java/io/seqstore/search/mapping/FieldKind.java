@@ -9,6 +9,8 @@ public enum FieldKind {
     /** Strings of 16 bytes; see {@link IpAddresses}. */
     IP,
     LONG,
+    /** The value minus 2^63, so that signed comparisons give its order. */
+    UNSIGNED_LONG,
     /** {@code NumericUtils.doubleToSortableLong(value)}. */
     DOUBLE,
     /** As {@link #DOUBLE}, after rounding the value to float precision. */
@@ -25,6 +27,10 @@ public enum FieldKind {
     /** Returns whether values are encoded as longs. */
     public boolean isNumeric() {
         return this != TEXT && this != KEYWORD && this != IP && this != UNINDEXED;
+    }
+
+    public boolean isInteger() {
+        return this == LONG || this == UNSIGNED_LONG;
     }
 
     public boolean isFloatingPoint() {

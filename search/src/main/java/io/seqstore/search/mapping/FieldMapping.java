@@ -26,7 +26,7 @@ public record FieldMapping(
         JsonNode definition) {
     /** The second group tunes Elasticsearch's storage and does not change which documents match. */
     private static final Set<String> PARAMETERS =
-            Set.of(("type index doc_values fields format analyzer search_analyzer "
+            Set.of(("type index doc_values fields format locale analyzer search_analyzer "
                             + "normalizer norms ignore_above null_value coerce copy_to scaling_factor value position_increment_gap "
                             + "store meta ignore_malformed eager_global_ordinals index_options index_phrases index_prefixes "
                             + "term_vector fielddata time_series_dimension time_series_metric")
@@ -40,8 +40,10 @@ public record FieldMapping(
             Mapping.validateParameters(definition, PARAMETERS, "field [" + name + "]");
         }
         DateFormat dateFormat = kind == FieldKind.DATE_NANOS ? DateFormat.DEFAULT_NANOS : DateFormat.DEFAULT;
-        if (definition.has("format")) {
-            dateFormat = DateFormat.forPattern(definition.get("format").asText());
+        if (definition.has("format") || definition.has("locale")) {
+            dateFormat = DateFormat.forPattern(
+                    definition.path("format").asText(dateFormat.getPattern()),
+                    DateFormat.parseLocale(definition.path("locale").asText("")));
         }
         List<FieldMapping> multiFields = new ArrayList<>();
         definition.path("fields").forEachEntry((key, value) -> multiFields.add(parse(name + "." + key, value)));
@@ -75,7 +77,8 @@ public record FieldMapping(
         return switch (typeName) {
             case "text", "match_only_text" -> FieldKind.TEXT;
             case "keyword", "constant_keyword", "wildcard", "flattened", "flat_object" -> FieldKind.KEYWORD;
-            case "long", "integer", "short", "byte", "unsigned_long" -> FieldKind.LONG;
+            case "long", "integer", "short", "byte" -> FieldKind.LONG;
+            case "unsigned_long" -> FieldKind.UNSIGNED_LONG;
             case "double", "scaled_float" -> FieldKind.DOUBLE;
             case "float", "half_float" -> FieldKind.FLOAT;
             case "date" -> FieldKind.DATE;

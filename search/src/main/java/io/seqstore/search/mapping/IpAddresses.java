@@ -12,11 +12,14 @@ import org.apache.lucene.util.BytesRef;
 public final class IpAddresses {
     private static final Pattern ZERO_GROUPS = Pattern.compile("(?:^|:)(0(?::0)+)(?::|$)");
 
+    private static final Pattern ZONE_ID = Pattern.compile("%.+", Pattern.DOTALL);
+
     private IpAddresses() {}
 
-    /** Throws {@link IllegalArgumentException} unless {@code literal} is an address. It never resolves a name. */
+    /** Throws {@link IllegalArgumentException} unless {@code literal} is an address. It drops a zone id, and never resolves a name. */
     public static BytesRef encodeAddress(String literal) {
-        return new BytesRef(InetAddressPoint.encode(InetAddress.ofLiteral(validateLiteral(literal))));
+        return new BytesRef(InetAddressPoint.encode(
+                InetAddress.ofLiteral(validateLiteral(ZONE_ID.matcher(literal).replaceFirst("")))));
     }
 
     /** Returns the canonical text of RFC 5952. */
@@ -32,7 +35,7 @@ public final class IpAddresses {
                 .orElse(text);
     }
 
-    /** The JDK also accepts short IPv4 forms such as "1.2", and scope names, which Elasticsearch refuses. */
+    /** The JDK also accepts short IPv4 forms such as "1.2", which Elasticsearch refuses. */
     private static String validateLiteral(String literal) {
         if (literal.contains("%") || (!literal.contains(":") && literal.split("\\.", -1).length != 4)) {
             throw new IllegalArgumentException("'" + literal + "' is not an IP string literal.");

@@ -3,35 +3,47 @@ package io.seqstore.search.query;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.DateFormat;
 import java.util.Comparator;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The type of a field in one shard, with the date pattern of its mapping. */
-public record FieldFormat(ValueType type, @Nullable String datePattern) {
+/** The type of a field in one shard, with the date pattern and locale of its mapping. */
+public record FieldFormat(ValueType type, @Nullable String datePattern, Locale locale) {
     private static final ValueType[] TYPES = ValueType.values();
-    private static final Comparator<FieldFormat> ORDER =
-            Comparator.comparing(FieldFormat::type).thenComparing(format -> String.valueOf(format.datePattern));
+    private static final Comparator<FieldFormat> ORDER = Comparator.comparing(FieldFormat::type)
+            .thenComparing(format -> String.valueOf(format.datePattern))
+            .thenComparing(format -> format.locale.toLanguageTag());
+
+    public FieldFormat(ValueType type, @Nullable String datePattern) {
+        this(type, datePattern, DateFormat.DEFAULT_LOCALE);
+    }
 
     public static FieldFormat ofField(SearchField field) {
         ValueType type = switch (field.getKind()) {
             case TEXT, KEYWORD, UNINDEXED -> ValueType.STRING;
             case IP -> ValueType.IP;
             case LONG -> ValueType.LONG;
+            case UNSIGNED_LONG -> ValueType.UNSIGNED_LONG;
             case DOUBLE -> ValueType.DOUBLE;
             case FLOAT -> ValueType.FLOAT;
             case DATE -> ValueType.DATE;
             case DATE_NANOS -> ValueType.DATE_NANOS;
             case BOOLEAN -> ValueType.BOOLEAN;
         };
-        return new FieldFormat(type, type.isDate() ? field.getDateFormat().getPattern() : null);
+        return new FieldFormat(
+                type,
+                type.isDate() ? field.getDateFormat().getPattern() : null,
+                field.getDateFormat().getLocale());
     }
 
     public static FieldFormat readFrom(WireReader reader) {
-        return new FieldFormat(reader.readEnum(TYPES), reader.readOptionalString());
+        return new FieldFormat(
+                reader.readEnum(TYPES), reader.readOptionalString(), Locale.forLanguageTag(reader.readString()));
     }
 
     public void writeTo(WireWriter writer) {
-        writer.writeEnum(type).writeOptionalString(datePattern);
+        writer.writeEnum(type).writeOptionalString(datePattern).writeString(locale.toLanguageTag());
     }
 
     /** Chooses the format of merged results, whatever the order in which they arrive. */

@@ -42,7 +42,8 @@ record NumericRange(long lower, long upper) {
             SearchField field, ValueFormat format, JsonNode bound, long nowMillis, boolean roundUp) {
         String text = bound.asText();
         return switch (field.getKind()) {
-            case LONG -> format.parseDecimal(text);
+            case LONG, UNSIGNED_LONG ->
+                format.parseDecimal(text).subtract(format.getType().getOrigin());
             case DATE, DATE_NANOS -> BigDecimal.valueOf(format.parseDate(text, nowMillis, roundUp));
             case DOUBLE, FLOAT ->
                 BigDecimal.valueOf(

@@ -87,9 +87,11 @@ public record TypedValue(ValueType type, long number, BytesRef bytes) implements
                 : Double.compare(toDouble(), other.toDouble());
     }
 
-    private BigDecimal toDecimal() {
+    /** For a finite number or a date, which becomes milliseconds. */
+    public BigDecimal toDecimal() {
         return type.isFloatingPoint()
                 ? new BigDecimal(toDouble())
-                : BigDecimal.valueOf(number, type == ValueType.DATE_NANOS ? 6 : 0);
+                : BigDecimal.valueOf(number, type == ValueType.DATE_NANOS ? 6 : 0)
+                        .add(type.getOrigin());
     }
 }

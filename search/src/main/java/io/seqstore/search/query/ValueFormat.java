@@ -10,6 +10,7 @@ import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.IpAddresses;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
 import java.time.Instant;
@@ -33,7 +34,7 @@ public final class ValueFormat {
 
     private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
     private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
-    private static final Cache<String, DateFormat> DATE_FORMATS =
+    private static final Cache<FieldFormat, DateFormat> DATE_FORMATS =
             Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
 
     private final ValueType type;
@@ -51,11 +52,12 @@ public final class ValueFormat {
                     "[format] exceeds the limit of [" + TermPatterns.MAX_PATTERN_LENGTH + "] characters");
         }
         this.dateFormat = type.isDate() && datePattern != null
-                ? DATE_FORMATS.get(datePattern, DateFormat::forPattern)
+                ? DATE_FORMATS.get(
+                        new FieldFormat(ValueType.DATE, datePattern, field.locale()),
+                        key -> DateFormat.forPattern(datePattern, key.locale()))
                 : DateFormat.DEFAULT;
-        this.numberFormat = pattern != null && (type == ValueType.LONG || type.isFloatingPoint())
-                ? compileNumberPattern(pattern)
-                : null;
+        this.numberFormat =
+                pattern != null && (type.isInteger() || type.isFloatingPoint()) ? compileNumberPattern(pattern) : null;
     }
 
     public static ValueFormat ofField(SearchField field, @Nullable String pattern, ZoneId zone) {
@@ -91,7 +93,8 @@ public final class ValueFormat {
 
     public String formatValue(TypedValue value) {
         return switch (value.type()) {
-            case LONG -> numberFormat == null ? Long.toString(value.number()) : numberFormat.format(value.number());
+            case LONG, UNSIGNED_LONG ->
+                numberFormat == null ? value.toDecimal().toString() : numberFormat.format(value.toDecimal());
             case DOUBLE, FLOAT ->
                 numberFormat == null ? Double.toString(value.toDouble()) : numberFormat.format(value.toDouble());
             case DATE -> dateFormat.format(Instant.ofEpochMilli(value.number()), zone);
@@ -106,6 +109,7 @@ public final class ValueFormat {
     public static void writeRawValue(TypedValue value, JsonGenerator generator) throws IOException {
         switch (value.type()) {
             case LONG, DATE, DATE_NANOS, BOOLEAN -> generator.writeNumber(value.number());
+            case UNSIGNED_LONG -> generator.writeNumber(value.toDecimal().toBigInteger());
             case DOUBLE, FLOAT -> generator.writeNumber(value.toDouble());
             case STRING, IP -> generator.writeString(RAW.formatValue(value));
         }
@@ -115,7 +119,12 @@ public final class ValueFormat {
     public TypedValue parseValue(JsonNode value, long nowMillis) {
         String text = value.asText();
         return switch (type) {
-            case LONG -> TypedValue.ofNumber(type, clampToLong(parseDecimal(text)));
+            case LONG, UNSIGNED_LONG ->
+                TypedValue.ofNumber(
+                        type,
+                        clampToLong(parseDecimal(text)
+                                .setScale(0, RoundingMode.DOWN)
+                                .subtract(type.getOrigin())));
             case DOUBLE -> TypedValue.ofDouble(type, parseDouble(text));
             case FLOAT -> TypedValue.ofDouble(type, (float) parseDouble(text));
             case DATE, DATE_NANOS -> TypedValue.ofNumber(type, parseDate(text, nowMillis, false));
@@ -169,10 +178,10 @@ public final class ValueFormat {
     }
 
     private String requireDecimal(String text) {
-        if (!DECIMAL.matcher(text).matches()) {
+        if (!DECIMAL.matcher(text.trim()).matches()) {
             throw createParseError(text, null);
         }
-        return text;
+        return text.trim();
     }
 
     private static long clampToLong(BigDecimal value) {

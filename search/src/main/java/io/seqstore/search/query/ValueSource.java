@@ -99,7 +99,8 @@ public final class ValueSource {
     /** Returns a source that reads nanoseconds as milliseconds, the precision of bucket keys. Other types are unchanged. */
     public ValueSource truncateNanoseconds() {
         return getType() == ValueType.DATE_NANOS
-                ? new ValueSource(context, variants, new FieldFormat(ValueType.DATE, format.datePattern()), null)
+                ? new ValueSource(
+                        context, variants, new FieldFormat(ValueType.DATE, format.datePattern(), format.locale()), null)
                 : this;
     }
 

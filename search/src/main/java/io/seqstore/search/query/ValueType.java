@@ -1,10 +1,12 @@
 package io.seqstore.search.query;
 
+import java.math.BigDecimal;
 import org.apache.lucene.util.NumericUtils;
 
 /** The type of a column's values. The order of the constants is part of the wire format. */
 public enum ValueType {
     LONG,
+    UNSIGNED_LONG,
     DOUBLE,
     FLOAT,
     DATE,
@@ -15,6 +17,10 @@ public enum ValueType {
 
     public boolean isBinary() {
         return this == STRING || this == IP;
+    }
+
+    public boolean isInteger() {
+        return this == LONG || this == UNSIGNED_LONG;
     }
 
     public boolean isFloatingPoint() {
@@ -30,6 +36,16 @@ public enum ValueType {
         if (isFloatingPoint()) {
             return NumericUtils.sortableLongToDouble(encodedValue);
         }
+        if (this == UNSIGNED_LONG) {
+            long value = encodedValue - Long.MIN_VALUE;
+            // The lowest bit is kept, so that the conversion rounds correctly.
+            return value >= 0 ? (double) value : 2.0 * ((value >>> 1) | (value & 1));
+        }
         return (double) (this == DATE_NANOS ? Math.floorDiv(encodedValue, 1_000_000) : encodedValue);
+    }
+
+    /** Returns the integer that the column value 0 stands for. */
+    BigDecimal getOrigin() {
+        return this == UNSIGNED_LONG ? BigDecimal.valueOf(Long.MIN_VALUE).negate() : BigDecimal.ZERO;
     }
 }

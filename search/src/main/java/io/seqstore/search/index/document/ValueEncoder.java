@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Converts JSON values to the encoding of one field, with Elasticsearch's coercions, and passes them to the sink. */
 final class ValueEncoder {
     private static final int MAX_NUMBER_LENGTH = 1000;
+
+    /** Rejects most other strings without the cost of an exception. */
+    private static final Pattern NUMBER_CHARACTERS = Pattern.compile("[\\x00- ]*+[-+]?\\.?\\d[-+.\\w]*+[\\x00- ]*+");
 
     final FieldMapping field;
     final ValueEncoder[] multiFields;
@@ -61,7 +65,7 @@ final class ValueEncoder {
             case "byte" -> Byte.MAX_VALUE;
             default -> Long.MAX_VALUE;
         };
-        minimum = field.typeName().equals("unsigned_long") ? 0 : -maximum - 1;
+        minimum = -maximum - 1;
         multiFields = field.multiFields().stream()
                 .map(multiField -> new ValueEncoder(multiField, true, sink))
                 .toArray(ValueEncoder[]::new);
@@ -84,6 +88,10 @@ final class ValueEncoder {
             case KEYWORD -> encodeKeyword(value);
             case IP -> encodeAddress(value);
             case LONG -> value.type == ScalarType.INTEGER ? encodeInteger(value.longValue) : encodeNumber(value);
+            case UNSIGNED_LONG ->
+                value.type == ScalarType.INTEGER
+                        ? value.longValue >= 0 && encodeInteger(value.longValue + Long.MIN_VALUE)
+                        : encodeNumber(value);
             case DOUBLE, FLOAT -> encodeNumber(value);
             case DATE, DATE_NANOS -> encodeDate(value);
             case BOOLEAN -> encodeBoolean(value);
@@ -132,22 +140,57 @@ final class ValueEncoder {
             // An empty string counts as null.
             return coercing && (nullValue == null || nullValue.length == 0 || encodeNumber(nullValue));
         }
-        double number = field.roundValue(Digits.parseDouble(value));
+        double parsed = Digits.parseDouble(value);
+        double number = field.roundValue(Double.isNaN(parsed) ? parseUnusualNumber(value) : parsed);
         if (!Double.isFinite(number)) {
             return false;
         }
-        if (kind != FieldKind.LONG) {
+        if (kind.isFloatingPoint()) {
             longs.accept(NumericUtils.doubleToSortableLong(number));
             return true;
         }
-        if (Math.abs(number) < 0x1p52) {
-            return (truncating || number == Math.rint(number)) && encodeInteger((long) number);
-        }
-        if (Math.abs(number) > 0x1p63 || value.length > MAX_NUMBER_LENGTH) {
+        if (!truncating && number != Math.rint(number)) {
             return false;
         }
-        BigInteger exact = new BigDecimal(value.getText()).toBigInteger();
-        return exact.bitLength() < Long.SIZE && encodeInteger(exact.longValue());
+        if (kind == FieldKind.LONG && Math.abs(number) < 0x1p52) {
+            return encodeInteger((long) number);
+        }
+        if (Math.abs(number) > 0x1p64 || value.length > MAX_NUMBER_LENGTH) {
+            return false;
+        }
+        BigInteger exact = Math.abs(number) < 0x1p52
+                ? BigInteger.valueOf((long) number)
+                : parseLargeInteger(value.getText().trim(), number);
+        BigInteger encoded = kind == FieldKind.LONG ? exact : exact.add(BigInteger.valueOf(Long.MIN_VALUE));
+        return encoded.bitLength() < Long.SIZE && encodeInteger(encoded.longValue());
+    }
+
+    /** Returns the digits that {@code roundedValue} has lost, if {@code text} is a plain decimal. */
+    private static BigInteger parseLargeInteger(String text, double roundedValue) {
+        try {
+            return new BigDecimal(text).toBigInteger();
+        } catch (NumberFormatException _) {
+            return new BigDecimal(roundedValue).toBigInteger();
+        }
+    }
+
+    /**
+     * Elasticsearch reads a string as Java does: with surrounding white space, a type suffix, or hexadecimal or non-ASCII
+     * digits. It casts NaN to an integer of up to 32 bits.
+     */
+    private double parseUnusualNumber(JsonScalar value) {
+        String text = value.length > MAX_NUMBER_LENGTH ? "" : value.getText();
+        if (text.equals("NaN") && maximum <= Integer.MAX_VALUE) {
+            return 0;
+        }
+        if (!text.isEmpty() && text.chars().allMatch(Character::isDigit)) {
+            return new BigInteger(text).doubleValue();
+        }
+        try {
+            return NUMBER_CHARACTERS.matcher(text).matches() ? Double.parseDouble(text) : Double.NaN;
+        } catch (NumberFormatException _) {
+            return Double.NaN;
+        }
     }
 
     private boolean encodeDate(JsonScalar value) {

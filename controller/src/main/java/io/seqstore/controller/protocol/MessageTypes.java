@@ -16,6 +16,8 @@ public final class MessageTypes {
     public static final int RAFT_APPEND_ENTRIES = 12;
     public static final int RAFT_INSTALL_SNAPSHOT = 13;
     public static final int RAFT_START_ELECTION = 14;
+    public static final int RAFT_MESSAGE = 15;
+    public static final int RAFT_MEMBER_STATUS = 16;
 
     private MessageTypes() {}
 }

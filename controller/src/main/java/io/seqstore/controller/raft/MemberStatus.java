@@ -1,15 +1,25 @@
 package io.seqstore.controller.raft;
 
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.ControllerMembership;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * A controller's Raft state, as it reports it to the other controllers.
  *
  * @param gateId identifies one opening of the directory
+ * @param committedVoters the voters of the snapshot, which follows each committed change of them
  */
-public record MemberStatus(long gateId, long term, EntryId lastEntry, DirectoryState directoryState) {
+public record MemberStatus(
+        long gateId,
+        long term,
+        EntryId lastEntry,
+        DirectoryState directoryState,
+        List<NodeAddress> committedVoters,
+        List<NodeAddress> latestVoters) {
     /**
      * Returns whether a committed entry may be in no log, given the {@code statuses} of all voters. A sole voter has no
      * other log to wait for, so only the nodes' witnesses can stop it.
@@ -28,12 +38,16 @@ public record MemberStatus(long gateId, long term, EntryId lastEntry, DirectoryS
                 reader.readLong(),
                 reader.readVarLong(),
                 EntryId.readFrom(reader),
-                reader.readEnum(DirectoryState.values()));
+                reader.readEnum(DirectoryState.values()),
+                ControllerMembership.readVoters(reader),
+                ControllerMembership.readVoters(reader));
     }
 
     WireWriter encode() {
-        return lastEntry
+        WireWriter writer = lastEntry
                 .writeTo(new WireWriter().writeLong(gateId).writeVarLong(term))
                 .writeEnum(directoryState);
+        return ControllerMembership.writeVoters(
+                ControllerMembership.writeVoters(writer, committedVoters), latestVoters);
     }
 }

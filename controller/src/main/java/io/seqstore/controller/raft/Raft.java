@@ -60,12 +60,12 @@ public interface Raft {
     /** Supports no candidate whose log ends before {@code index}, because a node has seen that index committed. */
     void setWitnessedIndex(long index);
 
-    /** Returns the status of each voter that answers, this one included, by name. The future never fails. */
+    /** Returns the status of each voter that answers, this one included, sorted by name. The future never fails. */
     CompletableFuture<Map<String, MemberStatus>> fetchStatuses();
 
     /** Returns the log, with its uncommitted entries. */
     CompletableFuture<RaftLog> readLog();
 
     /** Lets the member with {@link MemberStatus#gateId} take part although most directories were replaced. */
-    CompletableFuture<Boolean> approveRejoin(long gateId);
+    CompletableFuture<?> approveRejoin(long gateId);
 }

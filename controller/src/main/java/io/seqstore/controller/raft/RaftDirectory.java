@@ -152,6 +152,10 @@ public final class RaftDirectory {
         return state;
     }
 
+    long getFileBytes() {
+        return fileBytes;
+    }
+
     Path getPath() {
         return directory;
     }

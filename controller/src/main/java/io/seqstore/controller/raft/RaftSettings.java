@@ -13,5 +13,5 @@ import java.util.List;
  */
 public record RaftSettings(
         NodeAddress localAddress, List<NodeAddress> initialVoters, Duration rejoinTimeout, int snapshotInterval) {
-    public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
+    public static final int DEFAULT_SNAPSHOT_INTERVAL = 1_024;
 }

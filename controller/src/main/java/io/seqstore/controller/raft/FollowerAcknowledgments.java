@@ -1,0 +1,41 @@
+package io.seqstore.controller.raft;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the followers have acknowledged in one term of this leader. Not thread-safe. */
+final class FollowerAcknowledgments {
+    private final Map<RaftEndpoint, Long> indexes = new HashMap<>();
+    private final Map<RaftEndpoint, AppendEntriesSuccessResponse> withheldResponses = new LinkedHashMap<>();
+
+    /**
+     * Returns the responses that MicroRaft may see now. It commits on half of an even number of voters, which need not
+     * intersect a majority after one is added or removed. So it sees no index before a majority has it.
+     */
+    List<AppendEntriesSuccessResponse> releaseResponses(
+            AppendEntriesSuccessResponse response, Collection<RaftEndpoint> voters) {
+        indexes.merge(response.getSender(), response.getLastLogIndex(), Math::max);
+        withheldResponses.put(response.getSender(), response);
+        List<AppendEntriesSuccessResponse> released = new ArrayList<>();
+        withheldResponses.values().removeIf(withheld -> {
+            long followerCount = voters.stream()
+                    .filter(voter -> indexes.getOrDefault(voter, -1L) >= withheld.getLastLogIndex())
+                    .count();
+            return (voters.size() % 2 == 1 || followerCount >= voters.size() / 2) && released.add(withheld);
+        });
+        return released;
+    }
+
+    /** Returns whether the sender lacks an entry that it has acknowledged, which MicroRaft never sends again in a term. */
+    boolean showsLostEntry(AppendEntriesFailureResponse response) {
+        return response.getExpectedNextIndex() > 0
+                && response.getExpectedNextIndex() - 1 <= indexes.getOrDefault(response.getSender(), -1L);
+    }
+}

@@ -1,0 +1,517 @@
+package io.seqstore.controller.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.microraft.MembershipChangeMode;
+import io.microraft.Ordered;
+import io.microraft.RaftNode;
+import io.seqstore.common.NodeAddress;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.port.EventLoop;
+import io.seqstore.controller.protocol.MessageTypes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Implements {@link Raft} with MicroRaft. It opens the directory, starts a node once the {@link VotingGate} allows it, and
+ * begins again after a failed write. All but its volatile fields are confined to the event loop.
+ */
+public final class MicroRaftMember implements Raft {
+    private static final Logger LOG = LoggerFactory.getLogger(MicroRaftMember.class);
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+    private static final long STATUS_INTERVAL_MILLIS = 100;
+    private static final long REOPEN_DELAY_MILLIS = 1_000;
+    private static final long WARNING_INTERVAL_MILLIS = 10_000;
+    private static final long STOP_TIMEOUT_MILLIS = 1_500;
+
+    /** The state from one opening of the directory until a failure. */
+    private static final class Session {
+        final MicroRaftStore store;
+        final MicroRaftStateMachine stateMachine;
+        final VotingGate gate;
+        long elapsedMillis;
+
+        @Nullable
+        MicroRaftNode node;
+
+        Session(MicroRaftStore store, MicroRaftStateMachine stateMachine, VotingGate gate) {
+            this.store = store;
+            this.stateMachine = stateMachine;
+            this.gate = gate;
+        }
+
+        boolean isCaughtUp() {
+            return gate.acceptsLog(store.getLog().getLastEntry());
+        }
+
+        boolean hasCommitInTerm() {
+            return store.getEntryTerm(stateMachine.getAppliedIndex())
+                    == store.getLog().term();
+        }
+    }
+
+    private final RaftSettings settings;
+    private final RaftPorts ports;
+    private final StateMachine stateMachine;
+    private final String nodeName;
+    private final NodeHost loop = new NodeHost();
+    private final TimeoutBackoff backoff = new TimeoutBackoff();
+    private final Map<String, NodeAddress> addressOverrides = new HashMap<>();
+    private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
+    private volatile List<NodeAddress> voters;
+    private volatile boolean leaderKnown;
+    private volatile long witnessedIndex;
+    private @Nullable Session session;
+    private long leaderTerm;
+    private boolean stopped;
+
+    public MicroRaftMember(RaftSettings settings, RaftPorts ports, StateMachine stateMachine) {
+        this.settings = settings;
+        this.ports = ports;
+        this.stateMachine = stateMachine;
+        nodeName = settings.localAddress().name();
+        settings.initialVoters().forEach(voter -> addressOverrides.put(voter.name(), voter));
+        voters = resolveVoters(settings.initialVoters());
+    }
+
+    @Override
+    public CompletableFuture<?> start() {
+        loop.execute(this::openDirectory);
+        ports.messenger()
+                .registerHandler(
+                        MessageTypes.RAFT_MESSAGE,
+                        (sender, payload) -> callSession(current -> {
+                            if (current.node != null) {
+                                current.node.handleMessage(MicroRaftCodec.decodeMessage(new Voter(sender), payload));
+                            }
+                            return completedFuture(new WireWriter(0));
+                        }));
+        ports.messenger()
+                .registerHandler(
+                        MessageTypes.RAFT_MEMBER_STATUS,
+                        (_, _) -> callSession(
+                                current -> completedFuture(getStatus(current).encode())));
+        loop.scheduleRepeated(MicroRaftScheduler.TICK_MILLIS, this::runTick);
+        return started;
+    }
+
+    @Override
+    public CompletableFuture<?> stop() {
+        CompletableFuture<@Nullable Void> transferred = new CompletableFuture<>();
+        callLeader(this::transferLeadership).whenComplete((_, _) -> transferred.complete(null));
+        loop.schedule(STOP_TIMEOUT_MILLIS, () -> transferred.complete(null));
+        return transferred.thenRunAsync(
+                () -> {
+                    stopped = true;
+                    closeSession();
+                },
+                loop);
+    }
+
+    @Override
+    public CompletableFuture<?> appendEntry(long term, byte[] payload) {
+        return callLeader(node -> {
+            requireLeaderTerm(term);
+            return node.replicate(payload);
+        });
+    }
+
+    /** A voter that is still in {@code term} has elected no later leader, unless it has lost its vote. */
+    @Override
+    public CompletableFuture<?> confirmLeadership(long term) {
+        return callLeader(_ -> {
+            requireLeaderTerm(term);
+            return waitForStatuses(
+                    getOtherVoters(),
+                    voters.size() / 2,
+                    status -> status.term() == term && status.directoryState() == DirectoryState.CURRENT);
+        });
+    }
+
+    @Override
+    public List<NodeAddress> getVoters() {
+        return voters;
+    }
+
+    @Override
+    public CompletableFuture<?> setVoters(List<NodeAddress> newVoters) {
+        return callLeader(node -> {
+            Optional<NodeAddress> added = newVoters.stream()
+                    .filter(voter ->
+                            voters.stream().noneMatch(present -> present.name().equals(voter.name())))
+                    .findFirst();
+            Optional<NodeAddress> removed =
+                    voters.stream().filter(voter -> !newVoters.contains(voter)).findFirst();
+            CompletableFuture<?> change;
+            if (added.isPresent()) {
+                // The change takes effect at once, so a voter that runs no Raft member could cost the quorum.
+                change = waitForStatuses(List.of(added.get()), 1, _ -> true).thenCompose(_ -> {
+                    addressOverrides.put(added.get().name(), added.get());
+                    return changeVoter(added.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+                });
+            } else if (removed.isEmpty()) {
+                // This commits an earlier change whose outcome was unknown.
+                return node.replicate(new byte[0]).thenApply(_ -> true);
+            } else if (removed.get().name().equals(nodeName)) {
+                change = transferLeadership(node).thenRun(() -> {
+                    throw createUnavailableError("it has transferred the leadership, so that it can be removed");
+                });
+            } else {
+                change = changeVoter(removed.get(), MembershipChangeMode.REMOVE_MEMBER);
+            }
+            return change.thenCompose(_ -> setVoters(newVoters)).thenApply(_ -> true);
+        });
+    }
+
+    @Override
+    public void handleNodeDisconnected(String disconnectedName) {
+        loop.execute(() -> {
+            if (session != null
+                    && session.node != null
+                    && disconnectedName.equals(session.node.getLeaderName())
+                    && !session.node.isLeader()) {
+                session.node.startElection();
+            }
+        });
+    }
+
+    @Override
+    public boolean hasLeader() {
+        return leaderKnown;
+    }
+
+    @Override
+    public void setWitnessedIndex(long index) {
+        witnessedIndex = index;
+    }
+
+    @Override
+    public CompletableFuture<Map<String, MemberStatus>> fetchStatuses() {
+        Map<String, MemberStatus> statuses = new TreeMap<>();
+        return requestStatuses(voters, (voter, status) -> statuses.put(voter.name(), status))
+                .thenApply(_ -> statuses);
+    }
+
+    @Override
+    public CompletableFuture<RaftLog> readLog() {
+        return callSession(current -> {
+            RaftLog log = current.store.getLog();
+            return completedFuture(new RaftLog(log.term(), log.votedFor(), log.snapshot(), List.copyOf(log.entries())));
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> approveRejoin(long gateId) {
+        return callSession(current -> {
+            if (current.gate.getId() == gateId) {
+                current.gate.approveRejoin();
+            }
+            return completedFuture(gateId);
+        });
+    }
+
+    /** A disk that refuses writes does not fail the start, so that the node can still delete indices. */
+    private void openDirectory() {
+        if (stopped) {
+            return;
+        }
+        RaftDirectory directory = ports.directory();
+        try {
+            RaftLog log = directory.readLog(settings.initialVoters());
+            started.complete(null);
+            var store = new MicroRaftStore(directory, log);
+            session = new Session(
+                    store,
+                    new MicroRaftStateMachine(stateMachine, store),
+                    new VotingGate(nodeName, ports.random().nextLong(), directory.getState()));
+            voters = resolveVoters(log.getVoters());
+            session.stateMachine.restoreSnapshot();
+        } catch (IOException | RuntimeException e) {
+            if (!started.completeExceptionally(
+                    new IOException("cannot open the controller directory [" + directory.getPath() + "]: " + e, e))) {
+                scheduleReopening(e.toString());
+            }
+        }
+    }
+
+    private void scheduleReopening(String reason) {
+        LOG.warn("controller directory [{}] failed: {}", ports.directory().getPath(), reason);
+        loop.schedule(REOPEN_DELAY_MILLIS, this::openDirectory);
+    }
+
+    private void closeSession() {
+        Session closed = session;
+        session = null;
+        leaderKnown = false;
+        updateLeaderTerm(0);
+        if (closed != null && closed.node != null) {
+            closed.store.refuseWrites(new IOException("the Raft member has stopped"));
+            closed.node.getNode().terminate();
+            closed.node.runTasks();
+        }
+    }
+
+    private void runTick() {
+        Session current = session;
+        if (current == null) {
+            return;
+        }
+        if (ports.directory().getState() != DirectoryState.CURRENT
+                && current.elapsedMillis % STATUS_INTERVAL_MILLIS == 0) {
+            // The log's voters may all have been removed since, and the configured ones then know their successors.
+            requestStatuses(
+                    Stream.concat(
+                                    current.gate.findPeers(getStatus(current)).stream(),
+                                    settings.initialVoters().stream())
+                            .filter(voter -> !voter.name().equals(nodeName))
+                            .map(loop::resolveAddress)
+                            .distinct()
+                            .toList(),
+                    (voter, status) -> current.gate.recordStatus(voter.name(), status));
+        }
+        current.elapsedMillis += MicroRaftScheduler.TICK_MILLIS;
+        if (current.node != null) {
+            current.node.advanceTick(
+                    backoff.observeTick(current.store.getLog().term(), current.hasCommitInTerm()),
+                    current.isCaughtUp());
+        } else if (current.elapsedMillis % WARNING_INTERVAL_MILLIS == 0) {
+            LOG.warn(
+                    "this controller's directory may be empty or old, so it does not vote until it has heard from {}"
+                            + "; start a lost controller with an empty path.data, or see cluster.controller_rejoin_timeout"
+                            + "; if all are running, the one with the most advanced Raft log has logged the reason",
+                    current.gate.findPeers(getStatus(current)));
+        }
+    }
+
+    /** Follows every task: runs what the task has queued in MicroRaft, and acts on the result. */
+    private void advanceSession(Session current) {
+        boolean running = true;
+        try {
+            running = current.stateMachine.getFailure() == null && runNode(current);
+        } catch (IOException e) {
+            running = false;
+        } finally {
+            RuntimeException failure = current.stateMachine.getFailure();
+            if (failure != null) {
+                stopped = true;
+                closeSession();
+                stateMachine.handleFailure(failure);
+            } else if (!running || current.store.getFailure() != null) {
+                String reason = String.valueOf(current.store.getFailure());
+                closeSession();
+                scheduleReopening(reason);
+            }
+        }
+    }
+
+    private boolean runNode(Session current) throws IOException {
+        boolean verified = ports.directory().getState() == DirectoryState.CURRENT;
+        if (!verified) {
+            Duration timeout = settings.rejoinTimeout();
+            current.gate.evaluateStatuses(
+                    getStatus(current), !timeout.isNegative() && current.elapsedMillis > timeout.toMillis());
+        }
+        if (current.node == null) {
+            if (!current.gate.isOpen()) {
+                return true;
+            }
+            current.node = new MicroRaftNode(
+                    settings, ports, loop, current.store, current.stateMachine, current.gate.getMinimumTerm());
+            current.node.startElection();
+        }
+        MicroRaftNode node = current.node;
+        if (!node.runTasks() || current.store.getFailure() != null) {
+            return false;
+        }
+        current.store.flushVote();
+        long votersIndex = node.getNode().getCommittedMembers().getLogIndex();
+        current.stateMachine.applyVoterChanges(votersIndex);
+        if (current.store.needsSnapshot(current.stateMachine.getAppliedIndex(), votersIndex)) {
+            node.getNode().takeSnapshot();
+            if (!node.runTasks()) {
+                return false;
+            }
+        }
+        if (!verified
+                && current.isCaughtUp()
+                && current.stateMachine.getAppliedIndex()
+                        == current.store.getLog().getLastEntry().index()) {
+            current.store.rewriteLog(DirectoryState.CURRENT);
+        }
+        voters = resolveVoters(
+                Voter.toAddresses(node.getNode().getEffectiveMembers().getVotingMembers()));
+        leaderKnown = node.getLeaderName() != null;
+        updateLeaderTerm(
+                node.isLeader() && current.hasCommitInTerm()
+                        ? current.store.getLog().term()
+                        : 0);
+        return true;
+    }
+
+    private void updateLeaderTerm(long term) {
+        if (term != leaderTerm) {
+            leaderTerm = term;
+            stateMachine.changeLeaderTerm(term);
+        }
+    }
+
+    /** The successor is the voter that answers first. */
+    private CompletableFuture<Ordered<Object>> transferLeadership(RaftNode node) {
+        return waitForStatuses(getOtherVoters(), 1, status -> status.directoryState() == DirectoryState.CURRENT)
+                .thenCompose(successor -> node.transferLeadership(new Voter(successor)));
+    }
+
+    private CompletableFuture<?> changeVoter(NodeAddress voter, MembershipChangeMode mode) {
+        return callLeader(node -> node.changeMembership(
+                new Voter(voter), mode, node.getCommittedMembers().getLogIndex()));
+    }
+
+    /** Completes with the last of the first {@code count} members that answer with a status that meets {@code condition}. */
+    private CompletableFuture<NodeAddress> waitForStatuses(
+            List<NodeAddress> members, int count, Predicate<MemberStatus> condition) {
+        CompletableFuture<NodeAddress> result =
+                count == 0 ? completedFuture(settings.localAddress()) : new CompletableFuture<>();
+        AtomicInteger missingCount = new AtomicInteger(count);
+        requestStatuses(members, (member, status) -> {
+                    if (condition.test(status) && missingCount.decrementAndGet() == 0) {
+                        result.complete(member);
+                    }
+                })
+                .thenRun(() -> {
+                    if (!result.isDone()) {
+                        result.completeExceptionally(
+                                createUnavailableError("fewer than " + count + " of " + members + " are ready"));
+                    }
+                });
+        return result;
+    }
+
+    /** Passes each answer to {@code consumer} on the event loop, and completes when every request has ended. */
+    private CompletableFuture<?> requestStatuses(
+            List<NodeAddress> members, BiConsumer<NodeAddress, MemberStatus> consumer) {
+        return CompletableFuture.allOf(members.stream()
+                .map(member -> ports.messenger()
+                        .request(member, MessageTypes.RAFT_MEMBER_STATUS, new WireWriter(0), STATUS_TIMEOUT)
+                        .handleAsync(
+                                (response, failure) -> {
+                                    if (failure == null) {
+                                        consumer.accept(member, MemberStatus.readFrom(response));
+                                    }
+                                    return member;
+                                },
+                                loop))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private MemberStatus getStatus(Session current) {
+        RaftLog log = current.store.getLog();
+        return new MemberStatus(
+                current.gate.getId(),
+                log.term(),
+                log.getLastEntry(),
+                ports.directory().getState(),
+                log.snapshot().voters(),
+                log.getVoters());
+    }
+
+    private List<NodeAddress> getOtherVoters() {
+        return voters.stream().filter(voter -> !voter.name().equals(nodeName)).toList();
+    }
+
+    private List<NodeAddress> resolveVoters(List<NodeAddress> addresses) {
+        return addresses.stream()
+                .map(loop::resolveAddress)
+                .sorted(Comparator.comparing(NodeAddress::name))
+                .toList();
+    }
+
+    private <T> CompletableFuture<T> callSession(Function<Session, CompletableFuture<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> completedFuture(session)
+                .thenCompose(current -> current == null
+                        ? CompletableFuture.failedFuture(createUnavailableError("its Raft directory is not open"))
+                        : call.apply(current))
+                .whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        result.complete(value);
+                    } else {
+                        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                        result.completeExceptionally(
+                                cause instanceof StoreException
+                                        ? cause
+                                        : createUnavailableError(String.valueOf(cause)));
+                    }
+                }));
+        return result;
+    }
+
+    private <T> CompletableFuture<T> callLeader(Function<RaftNode, CompletableFuture<T>> call) {
+        return callSession(current -> current.node == null || leaderTerm == 0
+                ? CompletableFuture.failedFuture(createUnavailableError("it is not the leader"))
+                : call.apply(current.node.getNode()));
+    }
+
+    private void requireLeaderTerm(long term) {
+        if (term != leaderTerm) {
+            throw createUnavailableError("it does not lead term=" + term);
+        }
+    }
+
+    private StoreException createUnavailableError(String reason) {
+        return new StoreException(503, "not_master_exception", "controller [" + nodeName + "]: " + reason);
+    }
+
+    private final class NodeHost implements EventLoop, MicroRaftNode.Host {
+        @Override
+        public void execute(Runnable task) {
+            ports.eventLoop().execute(() -> runTask(task));
+        }
+
+        @Override
+        public void schedule(long delayMillis, Runnable task) {
+            ports.eventLoop().schedule(delayMillis, () -> runTask(task));
+        }
+
+        @Override
+        public EventLoop getEventLoop() {
+            return this;
+        }
+
+        @Override
+        public NodeAddress resolveAddress(NodeAddress address) {
+            return addressOverrides.getOrDefault(address.name(), address);
+        }
+
+        @Override
+        public boolean acceptsCandidate(EntryId lastEntry) {
+            return session != null && session.gate.acceptsLog(lastEntry) && lastEntry.index() >= witnessedIndex;
+        }
+
+        private void runTask(Runnable task) {
+            try {
+                task.run();
+            } finally {
+                if (session != null) {
+                    advanceSession(session);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,242 @@
+package io.seqstore.controller.raft;
+
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.exception.RaftNodeFatalException;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import io.seqstore.common.NodeAddress;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.port.EventLoop;
+import io.seqstore.controller.port.Messenger;
+import io.seqstore.controller.protocol.MessageTypes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a MicroRaft node, with its transport. It changes MicroRaft's behavior only through what Raft tolerates
+ * anyway: it drops or delays messages, and lets timeouts expire early. Not thread-safe.
+ */
+final class MicroRaftNode implements Transport {
+    private static final int ELECTION_ATTEMPT_COUNT = 20;
+    private static final long ELECTION_RETRY_MILLIS = 10;
+    private static final int LARGE_REQUEST_BYTES = 64 << 10;
+    private static final Duration LARGE_REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    /** The member's part. */
+    interface Host {
+        /** Returns the loop on which each task is followed by {@link #runTasks}. */
+        EventLoop getEventLoop();
+
+        NodeAddress resolveAddress(NodeAddress address);
+
+        boolean acceptsCandidate(EntryId lastEntry);
+    }
+
+    private final Voter localVoter;
+    private final Host host;
+    private final Messenger messenger;
+    private final MicroRaftStore store;
+    private final MicroRaftScheduler scheduler;
+    private final RaftNode node;
+    /** The term and previous index of the large request that a follower has not yet handled. */
+    private final Map<RaftEndpoint, EntryId> largeRequests = new HashMap<>();
+
+    private FollowerAcknowledgments acknowledgments = new FollowerAcknowledgments();
+    private int acknowledgedTerm;
+    private int remainingAttemptCount;
+    private int attemptTerm;
+    private boolean yielding;
+
+    MicroRaftNode(
+            RaftSettings settings,
+            RaftPorts ports,
+            Host host,
+            MicroRaftStore store,
+            StateMachine stateMachine,
+            long minimumTerm) {
+        this.host = host;
+        this.store = store;
+        localVoter = new Voter(settings.localAddress());
+        messenger = ports.messenger();
+        scheduler = new MicroRaftScheduler(ports.random());
+        RaftConfig config = RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(MicroRaftScheduler.HEARTBEAT_SECONDS)
+                .setLeaderHeartbeatTimeoutSecs(MicroRaftScheduler.TIMEOUT_SECONDS)
+                .setLeaderElectionTimeoutMillis(TimeUnit.SECONDS.toMillis(MicroRaftScheduler.TIMEOUT_SECONDS))
+                .setCommitCountToTakeSnapshot(settings.snapshotInterval())
+                .setMaxPendingLogEntryCount(
+                        store.getLog().entries().size() + RaftConfig.DEFAULT_MAX_PENDING_LOG_ENTRY_COUNT)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .build();
+        node = RaftNode.newBuilder()
+                .setGroupId(MicroRaftCodec.GROUP_ID)
+                .setRestoredState(store.restoreState(localVoter, minimumTerm))
+                .setConfig(config)
+                .setModelFactory(MicroRaftCodec.MODEL)
+                .setExecutor(scheduler)
+                .setClock(scheduler.createClock())
+                .setRandom(new Random(ports.random().nextLong()))
+                .setTransport(this)
+                .setStore(store)
+                .setStateMachine(stateMachine)
+                .build();
+        node.start();
+    }
+
+    RaftNode getNode() {
+        return node;
+    }
+
+    @Nullable
+    String getLeaderName() {
+        return node.getTerm().getLeaderEndpoint() instanceof Voter leader ? leader.getId() : null;
+    }
+
+    boolean isLeader() {
+        return localVoter.getId().equals(getLeaderName());
+    }
+
+    /** Runs what MicroRaft has queued, and returns whether it is still running. */
+    boolean runTasks() {
+        try {
+            scheduler.runTasks();
+        } catch (RaftNodeFatalException e) {
+            return false;
+        }
+        return node.getStatus() != RaftNodeStatus.TERMINATED;
+    }
+
+    /** A member that has not caught up gets no timeout, since it could elect itself from an early list of voters. */
+    void advanceTick(int timeoutMultiplier, boolean caughtUp) {
+        scheduler.advanceTick(timeoutMultiplier);
+        if (caughtUp) {
+            scheduler.fireTimers(false);
+        }
+    }
+
+    /**
+     * Lets the timeouts expire repeatedly, until the term changes or a leader is heard. Other voters may do so at the same
+     * time, so meanwhile only the one with the most advanced log gets pre-votes, and the vote is not split.
+     */
+    void startElection() {
+        boolean scheduled = remainingAttemptCount > 0;
+        remainingAttemptCount = ELECTION_ATTEMPT_COUNT;
+        attemptTerm = node.getTerm().getTerm();
+        yielding = false;
+        if (!scheduled) {
+            attemptElection();
+        }
+    }
+
+    void handleMessage(RaftMessage message) {
+        int term = node.getTerm().getTerm();
+        if (term != acknowledgedTerm) {
+            acknowledgedTerm = term;
+            acknowledgments = new FollowerAcknowledgments();
+        }
+        if (message instanceof AppendEntriesSuccessResponse response && response.getTerm() == term) {
+            acknowledgments
+                    .releaseResponses(response, node.getEffectiveMembers().getVotingMembers())
+                    .forEach(node::handle);
+        } else if (message instanceof AppendEntriesFailureResponse response
+                && response.getTerm() == term
+                && isLeader()
+                && acknowledgments.showsLostEntry(response)) {
+            startElection();
+        } else if (admitMessage(message, term)) {
+            node.handle(message);
+        }
+    }
+
+    /** MicroRaft passes no {@code target} if it completes a snapshot while it knows no leader. */
+    @Override
+    public void send(@Nullable RaftEndpoint target, RaftMessage message) {
+        EntryId candidateEntry = findCandidateEntry(message);
+        // MicroRaft counts a candidate's own vote even if the candidate is not a voter.
+        boolean voting = node.getEffectiveMembers().getVotingMembers().contains(localVoter);
+        if (target == null || (candidateEntry != null && !(voting && host.acceptsCandidate(candidateEntry)))) {
+            return;
+        }
+        try {
+            store.flushVote();
+        } catch (IOException e) {
+            // The store keeps the failure, on which the member stops this node.
+            return;
+        }
+        NodeAddress destination = host.resolveAddress(((Voter) target).address());
+        EntryId position = message instanceof AppendEntriesRequest append
+                ? new EntryId(append.getTerm(), append.getPreviousLogIndex())
+                : null;
+        // MicroRaft repeats a request at about every heartbeat, which would pile up copies of large entries.
+        boolean repeated = position != null && position.equals(largeRequests.get(target));
+        WireWriter payload = MicroRaftCodec.encodeMessage(message, repeated ? 0 : MicroRaftCodec.CHUNK_BYTES);
+        if (position == null || payload.getLength() < LARGE_REQUEST_BYTES) {
+            messenger.send(destination, MessageTypes.RAFT_MESSAGE, payload);
+        } else {
+            largeRequests.put(target, position);
+            messenger
+                    .request(destination, MessageTypes.RAFT_MESSAGE, payload, LARGE_REQUEST_TIMEOUT)
+                    .whenCompleteAsync((_, _) -> largeRequests.remove(target, position), host.getEventLoop());
+        }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return true;
+    }
+
+    private boolean admitMessage(RaftMessage message, int term) {
+        EntryId candidateEntry = findCandidateEntry(message);
+        if (candidateEntry != null && !host.acceptsCandidate(candidateEntry)) {
+            return false;
+        } else if (message instanceof AppendEntriesRequest && message.getTerm() >= term) {
+            attemptTerm = -1;
+        }
+        if (remainingAttemptCount == 0 || term != attemptTerm) {
+            return true;
+        } else if (message instanceof PreVoteRequest && candidateEntry != null) {
+            int order = candidateEntry.compareTo(store.getLog().getLastEntry());
+            boolean preferred = order != 0
+                    ? order > 0
+                    : ((Voter) message.getSender()).getId().compareTo(localVoter.getId()) < 0;
+            yielding |= preferred;
+            return preferred;
+        }
+        return !(yielding && message instanceof PreVoteResponse);
+    }
+
+    private void attemptElection() {
+        if (node.getTerm().getTerm() != attemptTerm) {
+            remainingAttemptCount = 0;
+        } else if (--remainingAttemptCount > 0) {
+            scheduler.expireClock();
+            if (!yielding && host.acceptsCandidate(store.getLog().getLastEntry())) {
+                scheduler.fireTimers(true);
+            }
+            host.getEventLoop().schedule(ELECTION_RETRY_MILLIS, this::attemptElection);
+        }
+    }
+
+    private static @Nullable EntryId findCandidateEntry(RaftMessage message) {
+        return switch (message) {
+            case PreVoteRequest request -> new EntryId(request.getLastLogTerm(), request.getLastLogIndex());
+            case VoteRequest request -> new EntryId(request.getLastLogTerm(), request.getLastLogIndex());
+            default -> null;
+        };
+    }
+}

@@ -1,0 +1,59 @@
+package io.seqstore.controller.recovery;
+
+import io.seqstore.controller.protocol.ClusterWitness;
+import io.seqstore.controller.raft.AppliedState;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The nodes that have seen metadata which this controller has not applied. That is transient on a follower; on the leader
+ * it means that committed entries were lost. Not thread-safe.
+ */
+final class UnmatchedWitnesses {
+    /** A follower learns of a commit with the leader's next message, which is later than the nodes do. */
+    private static final long OVERDUE_MILLIS = 1_000;
+
+    private record Report(ClusterWitness witness, long sinceMillis) {}
+
+    private final Map<String, Report> reportsByNode = new TreeMap<>();
+    private AppliedState state = AppliedState.INITIAL;
+
+    void recordWitness(String nodeName, ClusterWitness witness, long nowMillis) {
+        if (state.lacksChangesOf(witness)) {
+            reportsByNode.merge(
+                    nodeName,
+                    new Report(witness, nowMillis),
+                    (previous, next) -> previous.witness.equals(witness) ? previous : next);
+        } else if (state.metadata().getClusterUuid().isEmpty()) {
+            // The node was erased, and no longer keeps a new cluster from forming.
+            reportsByNode.remove(nodeName);
+        }
+    }
+
+    void applyState(AppliedState applied) {
+        state = applied;
+        reportsByNode.values().removeIf(report -> !applied.lacksChangesOf(report.witness));
+    }
+
+    boolean isEmpty() {
+        return reportsByNode.isEmpty();
+    }
+
+    /** Returns a mutable map of the witnesses that replication lag does not explain, by node name. */
+    Map<String, ClusterWitness> findOverdueWitnesses(long nowMillis) {
+        Map<String, ClusterWitness> witnesses = new TreeMap<>();
+        reportsByNode.forEach((nodeName, report) -> {
+            if (nowMillis - report.sinceMillis >= OVERDUE_MILLIS) {
+                witnesses.put(nodeName, report.witness);
+            }
+        });
+        return witnesses;
+    }
+
+    long getMaxRaftIndex() {
+        return reportsByNode.values().stream()
+                .mapToLong(report -> report.witness.raftIndex())
+                .max()
+                .orElse(-1);
+    }
+}

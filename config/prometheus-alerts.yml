@@ -1,7 +1,25 @@
-# Example Prometheus alert rules. Scrape /metrics on every node.
+# Example Prometheus alert rules. Scrape /metrics on every node, in a job named seqstore.
 groups:
   - name: seqstore
     rules:
+      - alert: SeqstoreNoQuorum
+        expr: seqstore_controller_quorum == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no controller quorum. No shard can fail over, and its health is unknown."
+      - alert: SeqstoreUnreachable
+        expr: max(up{job="seqstore"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers a scrape."
+      - alert: SeqstoreNodeAbsent
+        expr: max by (node) (seqstore_cluster_absent_node) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} has been absent for longer than a restart takes."
       - alert: SeqstoreShardsRefusingWrites
         expr: max(seqstore_cluster_shards{status="red"}) > 0
         for: 30s

@@ -130,7 +130,7 @@ public final class Server implements AutoCloseable {
         new InfoEndpoints(node.getSettings(), metadataAccess).register(router);
         new StatisticsEndpoints(node, catalog, nodeStatistics).register(router);
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
-        MonitoringHandlers.register(router, node);
+        MonitoringHandlers.register(router, node, metadataAccess);
     }
 
     /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */

@@ -83,6 +83,11 @@ public record ClusterHealth(
                 || startedCount < minInSyncCopies;
     }
 
+    /** Returns the status to report. Without a controller quorum no copy can fail over, and the counts may be stale. */
+    public Status getStatus(boolean hasQuorum) {
+        return hasQuorum ? status : Status.RED;
+    }
+
     public double getActiveShardsPercent() {
         int totalCount = activeShards + initializingShards + unassignedShards;
         return totalCount == 0 ? 100 : 100.0 * activeShards / totalCount;

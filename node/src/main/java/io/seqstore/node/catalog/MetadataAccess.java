@@ -29,6 +29,9 @@ public final class MetadataAccess {
     private static final int WAIT_FOR_VERSION_MESSAGE = 120;
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration REQUIRED_NODE_TIMEOUT = Duration.ofSeconds(5);
+    /** Longer than the election that follows the silent failure of a controller leader. */
+    private static final Duration QUORUM_CHECK_TIMEOUT = Duration.ofSeconds(3);
+
     private static final long REPORT_FETCH_TIMEOUT_MILLIS = 500;
     private static final Duration CONFLICT_RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final int SAMPLED_PEER_COUNT = 8;
@@ -62,6 +65,17 @@ public final class MetadataAccess {
     /** Returns metadata that the controller confirmed after this call, or fails with status 503. */
     public CompletableFuture<ClusterMetadata> fetchConfirmedMetadata() {
         return controller.fetchLatestMetadata();
+    }
+
+    /**
+     * Returns whether a controller quorum confirms the local metadata in time. Without that, the metadata can show dead
+     * nodes as in sync, so no report may call a shard healthy. Blocks.
+     */
+    public boolean checkQuorum() {
+        return fetchConfirmedMetadata()
+                .handle((metadata, failure) -> failure == null)
+                .completeOnTimeout(false, QUORUM_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /**

@@ -62,6 +62,10 @@ final class WriteMetrics {
         sourceBytes.inc(request.getSources().getRawBytes());
     }
 
+    void recordRefusedItems(int itemCount) {
+        failedItems.inc(itemCount);
+    }
+
     void recordLatency(long durationNanos) {
         latency.observe(durationNanos / 1e9);
     }

@@ -19,13 +19,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class WriteService {
     private final Peers peers;
     private final ShardLoops loops;
+    private final WriteMetrics metrics;
     private final List<ShardWriter> writers;
     private final Map<Long, ShardSelector> selectorsByIndexId = new ConcurrentHashMap<>();
 
     public WriteService(Peers peers, ShardLoops loops, PressureMonitor pressure, PrometheusRegistry registry) {
         this.peers = peers;
         this.loops = loops;
-        WriteMetrics metrics = new WriteMetrics(registry);
+        metrics = new WriteMetrics(registry);
         PrimaryClient primaries = new PrimaryClient(
                 peers,
                 new WriteAdmission(
@@ -42,6 +43,7 @@ public final class WriteService {
      * @param timeout how long each shard request is retried
      */
     public CompletableFuture<BulkResults> executeBulk(BulkWrite bulk, Duration timeout) {
+        metrics.recordRefusedItems(bulk.getFailures().size());
         CompletableFuture<BulkResults> results = new CompletableFuture<>();
         AtomicInteger remainingCount = new AtomicInteger(1);
         Runnable countDown = () -> {
@@ -62,6 +64,11 @@ public final class WriteService {
         }
         countDown.run();
         return results;
+    }
+
+    /** Counts a request whose items could not be parsed as one failed item. */
+    public void recordMalformedRequest() {
+        metrics.recordRefusedItems(1);
     }
 
     /** Releases the state of deleted indices. */

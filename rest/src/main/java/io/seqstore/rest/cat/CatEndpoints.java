@@ -168,7 +168,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                 .handleBlocking(request -> fetchCopyTables(request).renderRecoveries(request));
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/indices", "/_cat/indices/{index}")
                 .acceptParameters("health")
-                .handleBlocking(request -> fetchCopyTables(request).renderIndices(request));
+                .handleBlocking(request -> fetchCopyTables(request).renderIndices(request, catalog.getMetadataAccess().checkQuorum()));
     }
 
     private static Router.RouteBuilder addTableRoute(Router router, Privilege privilege, String... paths) {
@@ -187,8 +187,8 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
 
     /** rsyslog stops sending while this fails, so it answers without a controller quorum, as writes do. */
     private RestResponse renderHealth(RestRequest request) {
-        ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReportMetadata().join();
+        boolean hasQuorum = catalog.getMetadataAccess().checkQuorum();
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
         return CatEndpoints.<JsonNode>createTimestampedTable()
                 .addColumn("cluster,cl", row -> row.get("cluster_name").asText())
                 .addColumn("status,st", row -> row.get("status").asText())
@@ -205,7 +205,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                                 Locale.ROOT,
                                 "%.1f%%",
                                 row.get("active_shards_percent_as_number").asDouble()))
-                .renderRows(request, List.of(health.renderHealth(metadata, metadata.getIndices())));
+                .renderRows(request, List.of(health.renderHealth(metadata, metadata.getIndices(), hasQuorum)));
     }
 
     private static <R> CatTable<R> createTimestampedTable() {

@@ -210,7 +210,7 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
                 0);
     }
 
-    RestResponse renderIndices(RestRequest request) {
+    RestResponse renderIndices(RestRequest request, boolean hasQuorum) {
         String health = request.getChoiceParameter("health", "", "green", "yellow", "red");
         Map<Long, List<CopyStatistics>> copiesByIndexId = copies.stream()
                 .collect(Collectors.groupingBy(copy -> copy.status().shardId().indexId()));
@@ -219,8 +219,7 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
                 indices.stream()
                         .map(index -> new IndexRow(
                                 index,
-                                ClusterHealth.ofIndices(metadata, List.of(index))
-                                        .status(),
+                                ClusterHealth.ofIndices(metadata, List.of(index)).getStatus(hasQuorum),
                                 copiesByIndexId.getOrDefault(index.indexId(), List.of())))
                         .filter(row -> health.isEmpty() || row.health.name().equalsIgnoreCase(health))
                         .toList());

@@ -53,27 +53,32 @@ public record HealthEndpoint(
         String level = request.getChoiceParameter("level", "cluster", "indices", "shards");
         Predicate<ClusterMetadata> condition = parseCondition(request);
         membership.get().join();
-        ClusterMetadata metadata = request.getBooleanParameter("local", false)
+        boolean isLocal = request.getBooleanParameter("local", false);
+        ClusterMetadata metadata = isLocal
                 ? metadataAccess.getMetadata()
                 : metadataAccess.fetchConfirmedMetadata().join();
-        Optional<ClusterMetadata> satisfying = condition.test(metadata)
-                ? Optional.of(metadata)
-                : metadataAccess.waitUntil(condition, IndexParameters.getTimeout(request));
+        boolean waits = !condition.test(metadata);
+        Optional<ClusterMetadata> satisfying = waits
+                ? metadataAccess.waitUntil(condition, IndexParameters.getTimeout(request))
+                : Optional.of(metadata);
+        // The quorum can be lost during the wait.
+        boolean hasQuorum = !(isLocal || waits) || metadataAccess.checkQuorum();
+        boolean timedOut = satisfying.isEmpty() || (!hasQuorum && parseWorstStatus(request) != ClusterHealth.Status.RED);
         metadata = satisfying.orElseGet(metadataAccess::getMetadata);
         List<IndexMetadata> indices = findIndices(metadata, request);
         ObjectNode response =
-                renderHealth(metadata, requireNonNullElse(indices, List.of())).put("timed_out", satisfying.isEmpty());
+                renderHealth(metadata, requireNonNullElse(indices, List.of()), hasQuorum).put("timed_out", timedOut);
         if (indices == null) {
             response.put("status", "red");
         } else if (!level.equals("cluster")) {
             ObjectNode descriptions = response.putObject("indices");
             for (IndexMetadata index : indices) {
                 if (request.isIndexAllowed(IndexNames.getResourceName(index.name()))) {
-                    descriptions.set(index.name(), renderIndex(metadata, index, level.equals("shards")));
+                    descriptions.set(index.name(), renderIndex(metadata, index, hasQuorum, level.equals("shards")));
                 }
             }
         }
-        return RestResponse.ofJson(satisfying.isEmpty() ? 408 : 200, response);
+        return RestResponse.ofJson(timedOut ? 408 : 200, response);
     }
 
     /** Returns null if a named index does not exist. */
@@ -92,10 +97,13 @@ public record HealthEndpoint(
         }
     }
 
+    private static ClusterHealth.Status parseWorstStatus(RestRequest request) {
+        return ClusterHealth.Status.valueOf(request.getChoiceParameter("wait_for_status", "red", "yellow", "green")
+                .toUpperCase(Locale.ROOT));
+    }
+
     private static Predicate<ClusterMetadata> parseCondition(RestRequest request) {
-        ClusterHealth.Status worstStatus =
-                ClusterHealth.Status.valueOf(request.getChoiceParameter("wait_for_status", "red", "yellow", "green")
-                        .toUpperCase(Locale.ROOT));
+        ClusterHealth.Status worstStatus = parseWorstStatus(request);
         LongPredicate nodeCondition =
                 request.parseParameter("wait_for_nodes", count -> true, HealthEndpoint::parseNodeCondition);
         boolean requiresAllShards =
@@ -136,14 +144,14 @@ public record HealthEndpoint(
         return metadata.getNodes().stream().filter(NodeMetadata::isReachable);
     }
 
-    public ObjectNode renderHealth(ClusterMetadata metadata, Collection<IndexMetadata> indices) {
+    public ObjectNode renderHealth(ClusterMetadata metadata, Collection<IndexMetadata> indices, boolean hasQuorum) {
         ClusterHealth health = ClusterHealth.ofIndices(metadata, indices);
         return Json.MAPPER
                 .createObjectNode()
                 .put("cluster_name", clusterName)
                 .<ObjectNode>setAll(renderCounts(
                         health,
-                        indices.stream().mapToInt(IndexMetadata::getShardCount).sum()))
+                        indices.stream().mapToInt(IndexMetadata::getShardCount).sum(), hasQuorum))
                 .put("number_of_nodes", listReachableNodes(metadata).count())
                 .put(
                         "number_of_data_nodes",
@@ -158,8 +166,8 @@ public record HealthEndpoint(
                 .put("active_shards_percent_as_number", health.getActiveShardsPercent());
     }
 
-    private static ObjectNode renderIndex(ClusterMetadata metadata, IndexMetadata index, boolean includeShards) {
-        ObjectNode description = renderCounts(ClusterHealth.ofIndices(metadata, List.of(index)), index.getShardCount())
+    private static ObjectNode renderIndex(ClusterMetadata metadata, IndexMetadata index, boolean hasQuorum, boolean includeShards) {
+        ObjectNode description = renderCounts(ClusterHealth.ofIndices(metadata, List.of(index)), index.getShardCount(), hasQuorum)
                 .put("number_of_shards", index.getShardCount())
                 .put("number_of_replicas", index.settings().getReplicaCount());
         if (includeShards) {
@@ -167,17 +175,17 @@ public record HealthEndpoint(
             for (ShardMetadata shard : metadata.getShards(index)) {
                 shards.set(
                         Integer.toString(shard.shardId().shardNumber()),
-                        renderCounts(ClusterHealth.ofShard(metadata, shard), 1)
+                        renderCounts(ClusterHealth.ofShard(metadata, shard), 1, hasQuorum)
                                 .put("primary_active", metadata.hasStartedPrimary(shard)));
             }
         }
         return description;
     }
 
-    private static ObjectNode renderCounts(ClusterHealth health, int shardCount) {
+    private static ObjectNode renderCounts(ClusterHealth health, int shardCount, boolean hasQuorum) {
         return Json.MAPPER
                 .createObjectNode()
-                .put("status", health.status().name().toLowerCase(Locale.ROOT))
+                .put("status", health.getStatus(hasQuorum).name().toLowerCase(Locale.ROOT))
                 .put("active_primary_shards", health.activePrimaryShards())
                 .put("active_shards", health.activeShards())
                 .put("relocating_shards", health.relocatingShards())

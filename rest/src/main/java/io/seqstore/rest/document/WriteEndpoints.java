@@ -129,7 +129,7 @@ public final class WriteEndpoints {
         return CompletableFuture.completedFuture(parser)
                 .thenComposeAsync(
                         pendingParser -> {
-                            WriteItems items = pendingParser.get();
+                            WriteItems items = parseItems(pendingParser);
                             CompletableFuture<BulkResults> written = resolveAndWrite(request, items, timeout);
                             return (refresh.equals("false") ? written : written.thenCompose(this::refreshShards))
                                     .thenApplyAsync(
@@ -141,6 +141,15 @@ public final class WriteEndpoints {
                                             executor);
                         },
                         executor);
+    }
+
+    private WriteItems parseItems(Supplier<WriteItems> parser) {
+        try {
+            return parser.get();
+        } catch (StoreException e) {
+            writeService.recordMalformedRequest();
+            throw e;
+        }
     }
 
     private CompletableFuture<BulkResults> resolveAndWrite(RestRequest request, WriteItems items, Duration timeout) {

@@ -67,6 +67,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
         ClusterMetadata metadata =
                 catalog.getMetadataAccess().fetchReportMetadata().join();
         ObjectNode response = Json.MAPPER.createObjectNode();
+        boolean hasQuorum = catalog.getMetadataAccess().checkQuorum();
         ArrayNode dataStreams = response.putArray("data_streams");
         for (String name : selectDataStreams(metadata, request)) {
             List<IndexMetadata> indices =
@@ -82,7 +83,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                             IndexNames.parseGeneration(indices.getLast().name()))
                     .put(
                             "status",
-                            ClusterHealth.ofIndices(metadata, indices).status().name())
+                            ClusterHealth.ofIndices(metadata, indices).getStatus(hasQuorum).name())
                     .put("template", Templates.matchTemplates(metadata, name).templateName())
                     .put("hidden", false)
                     .put("prefer_ilm", true)

@@ -1,5 +1,6 @@
 package io.seqstore.rest.monitoring;
 
+import io.seqstore.node.catalog.MetadataAccess;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -21,8 +22,9 @@ import java.util.stream.Collectors;
 public final class MonitoringHandlers {
     private MonitoringHandlers() {}
 
-    public static void register(Router router, Node node) {
-        registerClusterGauges(node);
+    public static void register(Router router, Node node, MetadataAccess metadataAccess) {
+        node.getMetricsRegistry().register(new ClusterMetrics(metadataAccess));
+        registerHeapGauge(node);
         OverviewSampler sampler = new OverviewSampler(node);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/metrics").handleBlocking(request -> renderMetrics(node));
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/overview")
@@ -30,31 +32,22 @@ public final class MonitoringHandlers {
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/live")
                 .handleBlocking(request -> RestResponse.ofText(200, "live\n"));
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/ready")
-                .handleBlocking(request ->
-                        node.isReady() ? RestResponse.ofText(200, "ready\n") : RestResponse.ofText(503, "not ready\n"));
+                .handleBlocking(request -> checkReadiness(node, metadataAccess));
         addResource(router, "/_ui", "status.html", "text/html");
         addResource(router, "/_ui/status.css", "status.css", "text/css");
         addResource(router, "/_ui/status.js", "status.js", "text/javascript");
     }
 
-    private static void registerClusterGauges(Node node) {
-        GaugeWithCallback.builder()
-                .name("seqstore_cluster_shards")
-                .help("Shards of the cluster by health")
-                .labelNames("status")
-                .callback(callback -> {
-                    ClusterMetadata metadata = node.getMetadata();
-                    Map<ClusterHealth.Status, Long> counts = metadata.getShards().stream()
-                            .collect(Collectors.groupingBy(
-                                    shard -> ClusterHealth.ofShard(metadata, shard)
-                                            .status(),
-                                    Collectors.counting()));
-                    for (ClusterHealth.Status status : ClusterHealth.Status.values()) {
-                        callback.call(
-                                counts.getOrDefault(status, 0L).doubleValue(), ClusterSample.formatConstant(status));
-                    }
-                })
-                .register(node.getMetricsRegistry());
+    private static RestResponse checkReadiness(Node node, MetadataAccess metadataAccess) {
+        if (!node.isReady()) {
+            return RestResponse.ofText(503, "not ready\n");
+        }
+        return metadataAccess.checkQuorum()
+                ? RestResponse.ofText(200, "ready\n")
+                : RestResponse.ofText(503, "not ready: no controller quorum\n");
+    }
+
+    private static void registerHeapGauge(Node node) {
         GaugeWithCallback.builder()
                 .name("seqstore_heap_used_bytes")
                 .help("Java heap in use, garbage included")

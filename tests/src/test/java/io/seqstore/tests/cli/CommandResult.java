@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The exit status and the combined output of a finished process. */
 public record CommandResult(int exitStatus, String output) {
-    static final Path HOME = Path.of(System.getProperty("seqstore.home"));
+    public static final Path HOME = Path.of(System.getProperty("seqstore.home"));
 
     /** Runs the built command directly, because the launcher might rebuild jars that other tests are using. */
     static List<String> createSeqstoreCommand(String... arguments) {
@@ -30,7 +30,7 @@ public record CommandResult(int exitStatus, String output) {
         return runCommand(createSeqstoreCommand(arguments));
     }
 
-    static CommandResult runCommand(List<String> command) throws IOException, InterruptedException {
+    public static CommandResult runCommand(List<String> command) throws IOException, InterruptedException {
         Path outputFile = Files.createTempFile("seqstore-command-", ".log");
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -1,0 +1,129 @@
+package io.seqstore.tests.monitoring;
+
+import io.seqstore.common.Json;
+import static io.seqstore.tests.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.harness.TestTools;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Health, readiness, metrics and alerts never show a broken cluster as healthy. */
+class HealthReportingIT {
+    private static final String INDEX = "{\"settings\": {\"number_of_shards\": 4}}";
+
+    @Test
+    void showsNothingAsGreenWithoutAQuorum() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3).withDedicatedControllers().start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/_index_template/stream", Map.of("index_patterns", List.of("stream"), "data_stream", Map.of()))
+                    .requireSuccess();
+            client.put("/_data_stream/stream", null).requireSuccess();
+            client.put("/logs", INDEX).requireSuccess();
+            cluster.waitForGreen();
+            assertThat(client.get("/_health/ready").status()).isEqualTo(200);
+            assertThat(client.get("/metrics").text())
+                    .contains("seqstore_controller_quorum 1.0", "seqstore_cluster_shards{status=\"green\"} 5.0");
+
+            cluster.killNodes("controller-1", "controller-2");
+
+            assertThat(client.get("/_health/ready").status()).isEqualTo(503);
+            assertThat(client.get("/metrics").text())
+                    .contains(
+                            "seqstore_controller_quorum 0.0",
+                            "seqstore_cluster_shards{status=\"green\"} 0.0",
+                            "seqstore_cluster_shards{status=\"unknown\"} 5.0");
+            assertThat(client.get("/_cat/health?h=status").text()).isEqualToIgnoringWhitespace("red");
+            assertThat(client.get("/_cat/indices/logs?h=health").text()).isEqualToIgnoringWhitespace("red");
+            assertThat(client.get("/_data_stream").requireSuccess().findValuesAsText("status"))
+                    .containsExactly("RED");
+            assertThat(client.get("/_cluster/health?local=true&level=shards")
+                            .requireSuccess()
+                            .findValuesAsText("status"))
+                    .containsOnly("red");
+            assertThat(client.get("/_cluster/health?local=true&wait_for_status=green&timeout=1s")
+                            .status())
+                    .isEqualTo(408);
+            client.post("/logs/_doc", "{}").requireSuccess();
+
+            cluster.startAllNodes();
+            waitUntil("the node is ready", () -> client.get("/_health/ready").status() == 200);
+        }
+    }
+
+    @Test
+    void countsRefusedItemsAsFailures() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            JsonClient client = cluster.getClient();
+            client.post("/logs/_bulk", "{\"index\": {}}\n{\"valid\": 1}\n{\"index\": {}}\n{\"invalid\"\n")
+                    .requireSuccess();
+            assertThat(client.post("/logs/_doc", "{").status()).isEqualTo(400);
+
+            assertThat(client.get("/metrics").text())
+                    .contains("seqstore_ingest_documents_total 1.0", "seqstore_ingest_failures_total 2.0");
+        }
+    }
+
+    @Test
+    @Tag("external")
+    void shippedRulesAlertOnAnAbsentNodeAndOnALostQuorum(@TempDir Path directory) throws Exception {
+        Path promtool = TestTools.getPath("debian/usr/bin/promtool");
+        try (TestCluster cluster = TestCluster.start(3)) {
+            JsonClient client = cluster.getClient("node-1");
+            client.put("/logs", INDEX).requireSuccess();
+            cluster.waitForGreen();
+            verifyAlerts(promtool, directory, client, List.of());
+
+            cluster.killNodes("node-3");
+            waitUntil("node-3 is absent", () -> client.get("/metrics").text().contains("{node=\"node-3\"} 1.0"));
+            verifyAlerts(promtool, directory, client, List.of("SeqstoreNodeAbsent warning"));
+
+            cluster.killNodes("node-2");
+            verifyAlerts(
+                    promtool, directory, client, List.of("SeqstoreNodeAbsent warning", "SeqstoreNoQuorum critical"));
+        }
+    }
+
+    /** Evaluates the rules on the node's present metrics, held constant for ten minutes. */
+    private static void verifyAlerts(Path promtool, Path directory, JsonClient client, List<String> expectedAlerts)
+            throws Exception {
+        var series = client.get("/metrics")
+                .text()
+                .lines()
+                .filter(line -> !line.startsWith("#"))
+                .map(line -> Map.of(
+                        "series", line.substring(0, line.lastIndexOf(' ')),
+                        "values", line.substring(line.lastIndexOf(' ') + 1) + "+0x10"))
+                .toList();
+        var samples = expectedAlerts.stream()
+                .map(alert ->
+                        Map.of("value", 1, "labels", "{alertname=\"%s\", severity=\"%s\"}".formatted((Object[])
+                                alert.split(" "))))
+                .toList();
+        var expectation = Map.of(
+                "expr", "max by (alertname, severity) (ALERTS{alertstate=\"firing\"})",
+                "eval_time", "10m",
+                "exp_samples", samples);
+        Path testFile = directory.resolve("alerts-test.yml");
+        Files.writeString(
+                testFile,
+                Json.MAPPER.writeValueAsString(Map.of(
+                        "rule_files",
+                        List.of(CommandResult.HOME
+                                .resolve("config/prometheus-alerts.yml")
+                                .toString()),
+                        "tests",
+                        List.of(Map.of(
+                                "interval", "1m", "input_series", series, "promql_expr_test", List.of(expectation))))));
+        CommandResult.runCommand(List.of(promtool.toString(), "test", "rules", testFile.toString()))
+                .requireStatus(0);
+    }
+}

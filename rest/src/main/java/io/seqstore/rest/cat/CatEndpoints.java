@@ -168,7 +168,8 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                 .handleBlocking(request -> fetchCopyTables(request).renderRecoveries(request));
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/indices", "/_cat/indices/{index}")
                 .acceptParameters("health")
-                .handleBlocking(request -> fetchCopyTables(request).renderIndices(request, catalog.getMetadataAccess().checkQuorum()));
+                .handleBlocking(request -> fetchCopyTables(request)
+                        .renderIndices(request, catalog.getMetadataAccess().checkQuorum()));
     }
 
     private static Router.RouteBuilder addTableRoute(Router router, Privilege privilege, String... paths) {

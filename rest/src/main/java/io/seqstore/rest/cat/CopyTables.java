@@ -219,7 +219,8 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
                 indices.stream()
                         .map(index -> new IndexRow(
                                 index,
-                                ClusterHealth.ofIndices(metadata, List.of(index)).getStatus(hasQuorum),
+                                ClusterHealth.ofIndices(metadata, List.of(index))
+                                        .getStatus(hasQuorum),
                                 copiesByIndexId.getOrDefault(index.indexId(), List.of())))
                         .filter(row -> health.isEmpty() || row.health.name().equalsIgnoreCase(health))
                         .toList());

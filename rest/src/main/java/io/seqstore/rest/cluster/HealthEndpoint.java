@@ -63,11 +63,12 @@ public record HealthEndpoint(
                 : Optional.of(metadata);
         // The quorum can be lost during the wait.
         boolean hasQuorum = !(isLocal || waits) || metadataAccess.checkQuorum();
-        boolean timedOut = satisfying.isEmpty() || (!hasQuorum && parseWorstStatus(request) != ClusterHealth.Status.RED);
+        boolean timedOut =
+                satisfying.isEmpty() || (!hasQuorum && parseWorstStatus(request) != ClusterHealth.Status.RED);
         metadata = satisfying.orElseGet(metadataAccess::getMetadata);
         List<IndexMetadata> indices = findIndices(metadata, request);
-        ObjectNode response =
-                renderHealth(metadata, requireNonNullElse(indices, List.of()), hasQuorum).put("timed_out", timedOut);
+        ObjectNode response = renderHealth(metadata, requireNonNullElse(indices, List.of()), hasQuorum)
+                .put("timed_out", timedOut);
         if (indices == null) {
             response.put("status", "red");
         } else if (!level.equals("cluster")) {
@@ -151,7 +152,8 @@ public record HealthEndpoint(
                 .put("cluster_name", clusterName)
                 .<ObjectNode>setAll(renderCounts(
                         health,
-                        indices.stream().mapToInt(IndexMetadata::getShardCount).sum(), hasQuorum))
+                        indices.stream().mapToInt(IndexMetadata::getShardCount).sum(),
+                        hasQuorum))
                 .put("number_of_nodes", listReachableNodes(metadata).count())
                 .put(
                         "number_of_data_nodes",
@@ -166,8 +168,10 @@ public record HealthEndpoint(
                 .put("active_shards_percent_as_number", health.getActiveShardsPercent());
     }
 
-    private static ObjectNode renderIndex(ClusterMetadata metadata, IndexMetadata index, boolean hasQuorum, boolean includeShards) {
-        ObjectNode description = renderCounts(ClusterHealth.ofIndices(metadata, List.of(index)), index.getShardCount(), hasQuorum)
+    private static ObjectNode renderIndex(
+            ClusterMetadata metadata, IndexMetadata index, boolean hasQuorum, boolean includeShards) {
+        ObjectNode description = renderCounts(
+                        ClusterHealth.ofIndices(metadata, List.of(index)), index.getShardCount(), hasQuorum)
                 .put("number_of_shards", index.getShardCount())
                 .put("number_of_replicas", index.settings().getReplicaCount());
         if (includeShards) {

@@ -83,7 +83,9 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                             IndexNames.parseGeneration(indices.getLast().name()))
                     .put(
                             "status",
-                            ClusterHealth.ofIndices(metadata, indices).getStatus(hasQuorum).name())
+                            ClusterHealth.ofIndices(metadata, indices)
+                                    .getStatus(hasQuorum)
+                                    .name())
                     .put("template", Templates.matchTemplates(metadata, name).templateName())
                     .put("hidden", false)
                     .put("prefer_ilm", true)

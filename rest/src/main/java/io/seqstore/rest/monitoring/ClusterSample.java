@@ -2,31 +2,41 @@ package io.seqstore.rest.monitoring;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.RecoveryStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The metadata and the statistics of all reachable copies at one moment, rendered for the status page. */
 final class ClusterSample {
-    private static final int MAX_LISTED_RECOVERIES = 50;
+    private static final int MAX_LISTED_ROWS = 50;
+    private static final Duration FINISHED_RECOVERY_AGE = Duration.ofMinutes(5);
 
     private final ClusterMetadata metadata;
     private final List<CopyStatistics> copies;
     private final long timeMillis;
     private final Map<ShardId, CopyStatistics> primaries = new HashMap<>();
+    private final Map<ShardId, Integer> reportedCopyCounts = new HashMap<>();
 
     ClusterSample(ClusterMetadata metadata, List<CopyStatistics> copies, long timeMillis) {
         this.metadata = metadata;
@@ -35,6 +45,7 @@ final class ClusterSample {
         copies.stream()
                 .filter(copy -> copy.status().primary())
                 .forEach(copy -> primaries.put(copy.status().shardId(), copy));
+        copies.forEach(copy -> reportedCopyCounts.merge(copy.status().shardId(), 1, Integer::sum));
     }
 
     long getTimeMillis() {
@@ -48,18 +59,75 @@ final class ClusterSample {
         overview.put("in_sync_copies", health.activeShards())
                 .put("copies", health.activeShards() + health.initializingShards() + health.unassignedShards());
         addTotals(overview, copies, previous);
+        addUncountedShards(overview, metadata.getShards());
+        addUnhealthyShards(overview.putArray("unhealthy_shards"));
         addNodes(overview.putArray("nodes"), previous);
         addIndices(overview.putArray("indices"), previous);
-        List<ObjectNode> recoveries = copies.stream()
-                .map(this::renderRecovery)
-                .flatMap(Optional::stream)
-                .sorted(Comparator.comparingDouble(
-                        recovery -> -recovery.path("progress").asDouble()))
-                .toList();
-        overview.put("recovery_count", recoveries.size())
-                .putArray("recoveries")
-                .addAll(recoveries.subList(0, Math.min(recoveries.size(), MAX_LISTED_RECOVERIES)));
+        long oldestEndMillis = FaultPoints.getWallClockMillis() - FINISHED_RECOVERY_AGE.toMillis();
+        addRecoveries(overview, "recovery_count", "recoveries", "progress", Predicate.not(ClusterSample::isFinished));
+        addRecoveries(
+                overview,
+                "finished_recovery_count",
+                "finished_recoveries",
+                "start_millis",
+                recovery -> isFinished(recovery)
+                        && recovery.receivedOperationCount() + recovery.receivedFileBytes() > 0
+                        && recovery.startMillis() + recovery.durationMillis() >= oldestEndMillis);
         return overview;
+    }
+
+    private void addUnhealthyShards(ArrayNode output) {
+        Function<ShardMetadata, ClusterHealth.Status> getStatus =
+                shard -> ClusterHealth.ofShard(metadata, shard).status();
+        List<ShardMetadata> shards = metadata.getShards().stream()
+                .filter(shard -> getStatus.apply(shard) != ClusterHealth.Status.GREEN)
+                .sorted(Comparator.comparing(getStatus).reversed())
+                .limit(MAX_LISTED_ROWS)
+                .toList();
+        for (ShardMetadata shard : shards) {
+            ArrayNode unstartedCopies = output.addObject()
+                    .put("shard", metadata.describeShard(shard.shardId()))
+                    .put("status", formatConstant(getStatus.apply(shard)))
+                    .put("explanation", AllocationExplainer.explainShard(metadata, shard))
+                    .putArray("copies");
+            for (AssignedCopy copy : shard.assignedCopies()) {
+                if (!metadata.isCopyStarted(shard, copy.nodeName())) {
+                    unstartedCopies
+                            .addObject()
+                            .put("node", copy.nodeName())
+                            .put("explanation", AllocationExplainer.explainCopy(metadata, shard, copy));
+                }
+            }
+        }
+    }
+
+    /** Lists the matching recoveries with the highest values of {@code orderKey}. */
+    private void addRecoveries(
+            ObjectNode output, String countKey, String listKey, String orderKey, Predicate<RecoveryStatus> filter) {
+        List<ObjectNode> rows = new ArrayList<>();
+        for (CopyStatistics copy : copies) {
+            RecoveryStatus recovery = copy.status().recovery();
+            if (recovery != null && filter.test(recovery)) {
+                rows.add(renderRecovery(copy, recovery));
+            }
+        }
+        rows.sort(Comparator.comparingDouble(row -> -row.path(orderKey).asDouble()));
+        output.put(countKey, rows.size())
+                .putArray(listKey)
+                .addAll(rows.subList(0, Math.min(rows.size(), MAX_LISTED_ROWS)));
+    }
+
+    private static boolean isFinished(RecoveryStatus recovery) {
+        return recovery.stage() == RecoveryStatus.Stage.DONE;
+    }
+
+    /** Only primaries count documents, and a silent one must not look like a loss of data. */
+    private void addUncountedShards(ObjectNode output, Collection<ShardMetadata> shards) {
+        output.put(
+                "uncounted_shards",
+                shards.stream()
+                        .filter(shard -> !primaries.containsKey(shard.shardId()))
+                        .count());
     }
 
     private void addNodes(ArrayNode output, ClusterSample previous) {
@@ -72,6 +140,7 @@ final class ClusterSample {
             ObjectNode row = output.addObject()
                     .put("name", node.name())
                     .put("rack", node.rack())
+                    .put("since", node.stateSinceMillis())
                     .put("copies", nodeCopies.size());
             row.put(
                     "state",
@@ -88,6 +157,7 @@ final class ClusterSample {
         for (IndexMetadata index : metadata.getIndices()) {
             ObjectNode row = output.addObject().put("name", index.name());
             addTotals(row, copiesByIndex.getOrDefault(index.indexId(), List.of()), previous);
+            addUncountedShards(row, metadata.getShards(index));
             ArrayNode statuses = row.putArray("shards");
             metadata.getShards(index)
                     .forEach(shard -> statuses.add(formatConstant(
@@ -112,11 +182,21 @@ final class ClusterSample {
         output.put(
                 "checkpoint_lag",
                 group.stream()
-                        .map(CopyStatistics::status)
-                        .filter(CopyStatus::inSync)
-                        .mapToLong(status -> status.maxSeqNo() - status.globalCheckpoint())
+                        .mapToLong(copy -> computeLag(copy.status()))
                         .max()
                         .orElse(0));
+    }
+
+    /** A primary also stands for its silent copies, which hold the retention floor at the position that they reached. */
+    private long computeLag(CopyStatus copy) {
+        CopyStatistics primary = primaries.get(copy.shardId());
+        if (!copy.inSync() && primary != null) {
+            return Math.max(0, primary.status().maxSeqNo() - copy.localCheckpoint());
+        }
+        boolean hasSilentCopy = copy.primary()
+                && reportedCopyCounts.getOrDefault(copy.shardId(), 0)
+                        < metadata.getShard(copy.shardId()).assignedCopies().size();
+        return copy.maxSeqNo() - (hasSilentCopy ? copy.retentionFloor() : copy.globalCheckpoint());
     }
 
     /** Returns 0 across a promotion, whose voids would count as writes. */
@@ -127,26 +207,24 @@ final class ClusterSample {
                 : 0;
     }
 
-    private Optional<ObjectNode> renderRecovery(CopyStatistics copy) {
+    private ObjectNode renderRecovery(CopyStatistics copy, RecoveryStatus recovery) {
         CopyStatus status = copy.status();
-        RecoveryStatus recovery = status.recovery();
-        CopyStatistics primary = primaries.get(status.shardId());
-        if (recovery == null || recovery.stage() == RecoveryStatus.Stage.DONE || primary == null) {
-            return Optional.empty();
-        }
-        long remainingSlots = Math.max(0, primary.status().maxSeqNo() - status.localCheckpoint());
+        long remainingSlots = computeLag(status);
         double progress = recovery.stage() == RecoveryStatus.Stage.FILE_COPY
                 ? (double) recovery.receivedFileBytes() / Math.max(1, recovery.totalFileBytes())
                 : (double) recovery.receivedOperationCount()
                         / Math.max(1, recovery.receivedOperationCount() + remainingSlots);
-        return Optional.of(Json.MAPPER
+        return Json.MAPPER
                 .createObjectNode()
                 .put("shard", metadata.describeShard(status.shardId()))
                 .put("node", copy.nodeName())
                 .put("mode", formatConstant(recovery.mode()))
                 .put("operations", recovery.receivedOperationCount())
                 .put("file_bytes", recovery.receivedFileBytes())
-                .put("progress", progress));
+                .put("total_file_bytes", recovery.totalFileBytes())
+                .put("start_millis", recovery.startMillis())
+                .put("duration_millis", recovery.durationMillis())
+                .put("progress", progress);
     }
 
     static String formatConstant(Enum<?> constant) {

@@ -1,13 +1,11 @@
 package io.seqstore.rest.monitoring;
 
-import io.seqstore.node.catalog.MetadataAccess;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.seqstore.common.metadata.ClusterHealth;
-import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.Node;
+import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
@@ -15,17 +13,18 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.List;
 
-/** Prometheus metrics, liveness and readiness probes, and the status page. */
+/** Prometheus metrics, liveness and readiness probes, and the web pages, which hold no data themselves. */
 public final class MonitoringHandlers {
+    private static final List<String> LOG_FORM_FIELDS = List.of("index", "query", "from", "to", "time_field");
+
     private MonitoringHandlers() {}
 
     public static void register(Router router, Node node, MetadataAccess metadataAccess) {
         node.getMetricsRegistry().register(new ClusterMetrics(metadataAccess));
         registerHeapGauge(node);
-        OverviewSampler sampler = new OverviewSampler(node);
+        OverviewSampler sampler = new OverviewSampler(node, metadataAccess);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/metrics").handleBlocking(request -> renderMetrics(node));
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/overview")
                 .handleBlocking(request -> RestResponse.ofJson(sampler.getOverview()));
@@ -34,8 +33,11 @@ public final class MonitoringHandlers {
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/ready")
                 .handleBlocking(request -> checkReadiness(node, metadataAccess));
         addResource(router, "/_ui", "status.html", "text/html");
-        addResource(router, "/_ui/status.css", "status.css", "text/css");
-        addResource(router, "/_ui/status.js", "status.js", "text/javascript");
+        addResource(router, "/_ui/logs", "logs.html", "text/html");
+        addResource(router, "/_ui/page.css", "page.css", "text/css");
+        for (String script : List.of("page.js", "status.js", "logs.js")) {
+            addResource(router, "/_ui/" + script, script, "text/javascript");
+        }
     }
 
     private static RestResponse checkReadiness(Node node, MetadataAccess metadataAccess) {
@@ -73,7 +75,9 @@ public final class MonitoringHandlers {
                 requireNonNull(MonitoringHandlers.class.getResourceAsStream(resourceName), resourceName)) {
             RestResponse response = RestResponse.ofBytes(200, mediaType + "; charset=UTF-8", input.readAllBytes())
                     .withHeader("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-            router.addRoute(Privilege.CLUSTER_MONITOR, "GET", path).handleBlocking(request -> response);
+            router.addRoute(Privilege.AUTHENTICATED, "GET", path)
+                    .acceptParameters(LOG_FORM_FIELDS)
+                    .handleBlocking(request -> response);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

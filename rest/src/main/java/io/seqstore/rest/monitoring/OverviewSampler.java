@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.node.Node;
+import io.seqstore.node.catalog.MetadataAccess;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -18,22 +19,23 @@ final class OverviewSampler {
     private static final long MAX_INTERVAL_MILLIS = 15_000;
 
     private final Node node;
+    private final MetadataAccess metadataAccess;
     private @Nullable ClusterSample latestSample;
     private ObjectNode latestOverview = Json.MAPPER.createObjectNode();
 
-    OverviewSampler(Node node) {
+    OverviewSampler(Node node, MetadataAccess metadataAccess) {
         this.node = node;
+        this.metadataAccess = metadataAccess;
     }
 
     /** Fails with status 503 unless a controller confirms the metadata, because local metadata can show dead nodes as in sync. */
     JsonNode getOverview() {
-        if (!node.isReady()) {
+        if (!node.isReady() || !metadataAccess.checkQuorum()) {
+            String problem = node.isReady() ? "has lost the controller quorum" : "is not a member of its cluster";
             throw new StoreException(
-                    503,
-                    "master_not_discovered_exception",
-                    "node [" + node.getName() + "] is not a member of its cluster");
+                    503, "master_not_discovered_exception", "node [" + node.getName() + "] " + problem);
         }
-        return sampleIfOutdated(node.getController().fetchLatestMetadata().join());
+        return sampleIfOutdated(metadataAccess.getMetadata());
     }
 
     private synchronized JsonNode sampleIfOutdated(ClusterMetadata metadata) {

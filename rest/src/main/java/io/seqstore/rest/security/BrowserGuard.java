@@ -30,7 +30,7 @@ final class BrowserGuard {
             throw Caller.createForbiddenError("cross-origin request from Origin=[" + origin + "] is refused");
         }
         String site = request.getHeader("sec-fetch-site");
-        if (site != null && !site.equals("same-origin") && !site.equals("none") && !isLinkToStatusPage(request)) {
+        if (site != null && !site.equals("same-origin") && !site.equals("none") && !isLinkToPage(request)) {
             throw Caller.createForbiddenError("request with Sec-Fetch-Site=[" + site + "] is refused");
         }
     }
@@ -43,7 +43,8 @@ final class BrowserGuard {
                 || Wildcards.matchesAny(hostPatterns, name.toLowerCase(Locale.ROOT));
     }
 
-    private static boolean isLinkToStatusPage(RestRequest request) {
-        return request.getPath().equals("/_ui") && "document".equals(request.getHeader("sec-fetch-dest"));
+    private static boolean isLinkToPage(RestRequest request) {
+        return List.of("/_ui", "/_ui/logs").contains(request.getPath())
+                && "document".equals(request.getHeader("sec-fetch-dest"));
     }
 }

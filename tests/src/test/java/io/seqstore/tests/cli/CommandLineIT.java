@@ -3,7 +3,6 @@ package io.seqstore.tests.cli;
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
@@ -11,14 +10,12 @@ import io.seqstore.tests.http.JsonClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,35 +151,5 @@ class CommandLineIT {
                 .toList();
         assertThat(client.get("/metrics").text()).contains(seriesNames);
         assertThat(client.get("/_health/ready").text()).isEqualTo("ready\n");
-    }
-
-    @Test
-    @Tag("external")
-    void statusPageRendersInChromiumAndKeepsTextAsText() throws Exception {
-        assumeTrue(System.getenv("SEQSTORE_TEST_TOOLS") != null, "SEQSTORE_TEST_TOOLS is unset");
-        client.put("/shown-on-page", Map.of("settings", Map.of("number_of_shards", 3)))
-                .requireSuccess();
-        List<String> command = new ArrayList<>(List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory,
-                "--virtual-time-budget=1500",
-                "--dump-dom",
-                client.getBaseUrl() + "/_ui"));
-        if (System.getProperty("user.name").equals("root")) {
-            command.add(1, "--no-sandbox");
-        }
-        Polling.waitUntil(
-                "the overview has the index",
-                Duration.ofMinutes(1),
-                () -> client.get("/_cluster/overview").text().contains("shown-on-page"));
-        assertThat(CommandResult.runCommand(command).requireStatus(0))
-                .contains("<td>shown-on-page</td>", "title=\"shard 2: ", "<td>&lt;b&gt;node-3&lt;/b&gt;</td>");
     }
 }

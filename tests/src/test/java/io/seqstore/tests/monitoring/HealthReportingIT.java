@@ -1,13 +1,13 @@
 package io.seqstore.tests.monitoring;
 
-import io.seqstore.common.Json;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.Json;
 import io.seqstore.tests.cli.CommandResult;
-import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.harness.TestTools;
+import io.seqstore.tests.http.JsonClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +22,8 @@ class HealthReportingIT {
 
     @Test
     void showsNothingAsGreenWithoutAQuorum() throws Exception {
-        try (TestCluster cluster = TestCluster.builder(3).withDedicatedControllers().start()) {
+        try (TestCluster cluster =
+                TestCluster.builder(3).withDedicatedControllers().start()) {
             JsonClient client = cluster.getClient();
             client.put("/_index_template/stream", Map.of("index_patterns", List.of("stream"), "data_stream", Map.of()))
                     .requireSuccess();
@@ -100,12 +101,13 @@ class HealthReportingIT {
                 .lines()
                 .filter(line -> !line.startsWith("#"))
                 .map(line -> Map.of(
-                        "series", line.substring(0, line.lastIndexOf(' ')),
-                        "values", line.substring(line.lastIndexOf(' ') + 1) + "+0x10"))
+                        "series",
+                        line.substring(0, line.lastIndexOf(' ')),
+                        "values",
+                        line.substring(line.lastIndexOf(' ') + 1) + "+0x10"))
                 .toList();
         var samples = expectedAlerts.stream()
-                .map(alert ->
-                        Map.of("value", 1, "labels", "{alertname=\"%s\", severity=\"%s\"}".formatted((Object[])
+                .map(alert -> Map.of("value", 1, "labels", "{alertname=\"%s\", severity=\"%s\"}".formatted((Object[])
                                 alert.split(" "))))
                 .toList();
         var expectation = Map.of(

@@ -1,0 +1,144 @@
+package io.seqstore.tests.monitoring;
+
+import static io.seqstore.tests.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The pages in a real browser. Screenshots stay beside the node logs. */
+@Tag("external")
+@EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
+class StatusPageIT {
+    private static final int PHONE_WIDTH = 390;
+    private static final int DESKTOP_WIDTH = 1400;
+    private static final String OVERFLOW_SCRIPT = "return document.documentElement.scrollWidth - innerWidth";
+
+    private TestCluster cluster;
+    private JsonClient client;
+    private Browser browser;
+
+    @BeforeEach
+    void startClusterAndBrowser(@TempDir Path directory) throws Exception {
+        cluster =
+                TestCluster.builder(3).withSetting("node.rack", "<b>{node}</b>").start();
+        client = cluster.getClient("node-1");
+        client.put("/logs", "{\"settings\": {\"number_of_shards\": 3}}").requireSuccess();
+        cluster.waitForGreen();
+        browser = new Browser(directory);
+    }
+
+    @AfterEach
+    void stopClusterAndBrowser() throws Exception {
+        cluster.close();
+        browser.close();
+    }
+
+    @Test
+    void neverLooksHealthyWithoutCurrentData() throws Exception {
+        browser.openPage(client.getBaseUrl() + "/_ui", DESKTOP_WIDTH);
+        browser.waitForText("#status", "green");
+        assertThat(browser.getText("#racks")).contains("<b>node-3</b>");
+
+        browser.setOffline(true);
+        browser.waitForText("#status", "unknown");
+        assertThat(browser.getText("#error")).contains("unreachable");
+        assertThat(browser.getText("#update-time")).startsWith("Last update");
+        browser.setOffline(false);
+        browser.waitForText("#status", "green");
+
+        cluster.pauseNode("node-1");
+        browser.waitForText("#status", "unknown");
+        assertThat(browser.getText("#error")).contains("did not answer");
+        cluster.resumeNode("node-1");
+        browser.waitForText("#status", "green");
+
+        cluster.killNodes("node-2", "node-3");
+        browser.waitForText("#error", "lost the controller quorum");
+        assertThat(browser.getText("#status")).isEqualTo("unknown");
+    }
+
+    @Test
+    void namesTheAbsentNodeAndExplainsEachUnhealthyShardOnAPhone() throws Exception {
+        String longName = "single-copy-" + "x".repeat(200);
+        client.put("/" + longName, "{\"settings\": {\"number_of_shards\": 3, \"number_of_replicas\": 0}}")
+                .requireSuccess();
+        cluster.waitForGreen();
+        cluster.killNodes("node-3");
+        writeLines(5_000);
+        browser.openPage(client.getBaseUrl() + "/_ui", PHONE_WIDTH);
+
+        browser.waitForText("#status", "red");
+        browser.saveScreenshot(cluster.getOutputDirectory().resolve("phone.png"));
+        assertThat(browser.getText("#problems"))
+                .contains("Node node-3 in rack <b>node-3</b> is absent", "shard [logs][2] is yellow: ", " is red: ")
+                .contains("node-3: out of sync since");
+        assertThat(browser.getText("#totals"))
+                .contains("1 red, 3 yellow, 2 green", "1 red, 1 yellow", "5,000 (shards not counted: 1)");
+        assertThat(client.get("/_cluster/overview")
+                        .requireSuccess()
+                        .path("checkpoint_lag")
+                        .asLong())
+                .isGreaterThanOrEqualTo(5_000 / 3);
+        assertThat(browser.runScript(OVERFLOW_SCRIPT).asInt()).isNotPositive();
+
+        cluster.startAllNodes();
+        browser.waitForText("#status", "green");
+        browser.waitForText("#recoveries", "done in");
+        browser.runScript("getSelection().selectAllChildren(document.querySelector('#indices a'))");
+        String updateTime = browser.getText("#update-time");
+        waitUntil(
+                "the page is refreshed", () -> !browser.getText("#update-time").equals(updateTime));
+        assertThat(browser.runScript("return getSelection().toString()").asText())
+                .isEqualTo("logs");
+
+        browser.openPage(client.getBaseUrl() + "/_ui", DESKTOP_WIDTH);
+        browser.waitForText("#status", "green");
+        browser.pressKeys(Browser.TAB_KEY + Browser.TAB_KEY + Browser.ENTER_KEY);
+        browser.waitForText("#nodes", "node-3");
+        browser.saveScreenshot(cluster.getOutputDirectory().resolve("desktop.png"));
+    }
+
+    @Test
+    void showsTheNewestLinesOfAQueryAsText() throws Exception {
+        writeLines(600);
+        browser.openPage(client.getBaseUrl() + "/_ui/logs?index=logs", PHONE_WIDTH);
+        browser.waitForText("#summary", "600 lines, the newest 200 shown");
+        assertThat(browser.getText("#lines summary")).endsWith("<img src=x> request 0 failed");
+        assertThat(browser.runScript("return document.querySelector('#lines pre').textContent")
+                        .asText())
+                .contains("9007199254740993");
+        browser.waitForText("#histogram-axis", "Up to 10 lines per 10 s");
+        assertThat(browser.runScript(OVERFLOW_SCRIPT).asInt()).isNotPositive();
+        browser.saveScreenshot(cluster.getOutputDirectory().resolve("logs.png"));
+
+        browser.pressKeys("message:failed" + Browser.ENTER_KEY);
+        browser.waitForText("#summary", "60 lines");
+
+        browser.openPage(client.getBaseUrl() + "/_ui/logs?index=missing", PHONE_WIDTH);
+        browser.waitForText("#error", "no such index [missing]");
+    }
+
+    /** Line {@code number} is that many seconds old. */
+    private void writeLines(int lineCount) {
+        Instant now = Instant.now();
+        String bulk = IntStream.range(0, lineCount)
+                .mapToObj(number ->
+                        """
+                        {"index": {}}
+                        {"@timestamp": "%s", "message": "<img src=x> request %d %s", "trace": 9007199254740993}
+                        """.formatted(now.minusSeconds(number), number, number % 10 == 0 ? "failed" : "passed"))
+                .collect(Collectors.joining());
+        client.post("/logs/_bulk?refresh=true", bulk).requireSuccess();
+    }
+}

@@ -3,6 +3,7 @@ package io.seqstore.node;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.BlockCodec;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
@@ -110,6 +111,9 @@ public final class Node implements AutoCloseable {
 
     /** Recovers the data directory and starts the services. The node serves no shard before {@link #joinCluster}. */
     public static Node start(Settings settings, @Nullable TransportTls tls) throws IOException {
+        // These checks precede any change to the data directory.
+        NodeSettings.getPublishHost(settings);
+        BlockCodec.loadLibrary();
         Deque<AutoCloseable> resources = new ArrayDeque<>();
         try {
             return new Node(settings, tls, resources);

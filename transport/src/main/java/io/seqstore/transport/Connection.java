@@ -22,8 +22,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private static final int WRITE_BUFFER_BYTES = 128 * 1024;
 
     /** A frame is accepted whenever less than this is queued, so one frame may exceed it. */
-    private static final long MAX_QUEUED_BYTES =
-            Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16L << 20, 256L << 20);
+    static final long MAX_QUEUED_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16L << 20, 256L << 20);
 
     private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -50,6 +49,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
             return false;
         }
+        forceEnqueueFrame(frame);
+        return true;
+    }
+
+    final void forceEnqueueFrame(Frame frame) {
         queuedBytes.addAndGet(frame.getEncodedLength());
         queue.add(frame);
         Channel channel = writableChannel;
@@ -60,7 +64,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
                 LOG.debug("discarding messageType={}: the transport is closed", frame.messageType());
             }
         }
-        return true;
     }
 
     final long getQueuedBytes() {

@@ -2,6 +2,7 @@ package io.seqstore.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.seqstore.common.Checksums;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
@@ -33,6 +34,10 @@ record Frame(Kind kind, int messageType, long correlationId, byte[] payload, int
 
     Frame(Kind kind, int messageType, long correlationId, WireWriter payload) {
         this(kind, messageType, correlationId, payload.getBuffer(), payload.getLength());
+    }
+
+    static Frame ofFailure(int messageType, long correlationId, StoreException failure) {
+        return new Frame(Kind.FAILURE, messageType, correlationId, new WireWriter().writeException(failure));
     }
 
     int getEncodedLength() {

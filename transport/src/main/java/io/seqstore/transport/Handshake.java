@@ -2,46 +2,86 @@ package io.seqstore.transport;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
-/** Names both ends of a connection. {@code clusterUuid} is empty until the sender has joined a cluster. */
-record Handshake(String clusterName, String clusterUuid, NodeAddress sender, String receiverName, Lane lane) {
+/**
+ * Names both ends of a connection. Every release must be able to decode it, so it can only gain trailing fields.
+ *
+ * @param clusterUuid empty until the sender has joined a cluster
+ * @param featureLevel the cluster's level as far as the sender knows it, and at least its release's minimum
+ */
+record Handshake(
+        String clusterName,
+        String clusterUuid,
+        Release release,
+        int featureLevel,
+        NodeAddress sender,
+        String receiverName,
+        Lane lane) {
     static final int MAX_BYTES = 4096;
 
     private static final int MAGIC = 0x54514553;
-    private static final int WIRE_VERSION = 2;
+    private static final int LAYOUT_VERSION = 1;
 
     static Handshake readFrom(WireReader reader) {
         int magic = reader.readInt();
-        int wireVersion = reader.readVarInt();
-        if (magic != MAGIC || wireVersion != WIRE_VERSION) {
-            throw new CorruptDataException("handshake has magic=%08x and wireVersion=%d, expected %08x and %d"
-                    .formatted(magic, wireVersion, MAGIC, WIRE_VERSION));
+        int layoutVersion = reader.readVarInt();
+        if (magic != MAGIC || layoutVersion != LAYOUT_VERSION) {
+            throw new CorruptDataException("handshake has magic=%08x and layoutVersion=%d, expected %08x and %d"
+                    .formatted(magic, layoutVersion, MAGIC, LAYOUT_VERSION));
+        }
+        String legacyClusterName = reader.readString();
+        String clusterUuid = reader.readString();
+        NodeAddress sender = new NodeAddress(reader.readString(), reader.readEndpoint());
+        Lane lane = reader.readEnum(Lane.values());
+        if (!reader.hasRemaining()) {
+            return new Handshake(legacyClusterName, clusterUuid, Release.V0_1_0, 0, sender, "", lane);
         }
         return new Handshake(
                 reader.readString(),
+                clusterUuid,
+                Release.readFrom(reader),
+                reader.readVarInt(),
+                sender,
                 reader.readString(),
-                new NodeAddress(reader.readString(), reader.readEndpoint()),
-                reader.readString(),
-                reader.readEnum(Lane.values()));
+                lane);
     }
 
+    /** Release 0.1.0 reads up to the lane. It refuses the first string as a foreign cluster name, and quotes it. */
     Frame toFrame() {
         WireWriter writer = new WireWriter()
                 .writeInt(MAGIC)
-                .writeVarInt(WIRE_VERSION)
-                .writeString(clusterName)
+                .writeVarInt(LAYOUT_VERSION)
+                .writeString(clusterName + " on release " + release.version() + ", which cannot run with release 0.1.0")
                 .writeString(clusterUuid)
                 .writeString(sender.name())
                 .writeEndpoint(sender.endpoint())
-                .writeString(receiverName);
-        return new Frame(Frame.Kind.HANDSHAKE, 0, 0, writer.writeEnum(lane));
+                .writeEnum(lane)
+                .writeString(clusterName);
+        release.writeTo(writer);
+        return new Frame(
+                Frame.Kind.HANDSHAKE, 0, 0, writer.writeVarInt(featureLevel).writeString(receiverName));
     }
 
-    boolean isSameCluster(Handshake other) {
-        return clusterName.equals(other.clusterName)
-                && (clusterUuid.isEmpty() || other.clusterUuid.isEmpty() || clusterUuid.equals(other.clusterUuid));
+    /** Returns why the node that this handshake describes must refuse {@code peer}, or null if it may accept it. */
+    @Nullable
+    String findRefusalReason(Handshake peer) {
+        int requiredLevel = Math.max(featureLevel, peer.featureLevel);
+        String reason;
+        if (!clusterName.equals(peer.clusterName)
+                || !(clusterUuid.isEmpty() || peer.clusterUuid.isEmpty() || clusterUuid.equals(peer.clusterUuid))) {
+            reason = "the clusters differ";
+        } else if (!release.supportsLevel(requiredLevel) || !peer.release.supportsLevel(requiredLevel)) {
+            reason = release + " cannot run with " + peer.release + " at feature level " + requiredLevel;
+        } else if (!sender.name().equals(peer.receiverName)) {
+            reason = "it expected node [" + peer.receiverName + "] at this address";
+        } else {
+            return null;
+        }
+        return this + " refuses " + peer + ": " + reason;
     }
 
     @Override

@@ -1,30 +1,49 @@
 package io.seqstore.transport;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A connection that a peer opened. It starts on the control thread, and moves to a shared one unless its lane is CONTROL. */
 final class InboundConnection extends Connection {
-    private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+    private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final long PONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final int MAX_SMALL_FRAME_BYTES = 64 * 1024;
+
     private final Transport transport;
-    private @Nullable Handshake peer;
+    private final Channel channel;
+    /** The bytes that were queued since the queue last had room. */
+    private final AtomicLong overflowBytes = new AtomicLong();
+
+    private volatile @Nullable Handshake peer;
     private boolean refused;
     private boolean assignedToEventLoop;
     private long lastPongNanos = System.nanoTime();
 
-    InboundConnection(Transport transport) {
+    InboundConnection(Transport transport, Channel channel) {
         this.transport = transport;
+        this.channel = channel;
+    }
+
+    /** The timeout also covers the TLS handshake, and a refused peer that stays connected. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        Runnable closeUnlessAccepted = () -> {
+            if (peer == null) {
+                channel.close();
+            }
+        };
+        Future<?> timer =
+                channel.eventLoop().schedule(closeUnlessAccepted, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> timer.cancel(false));
     }
 
     @Override
@@ -39,15 +58,15 @@ final class InboundConnection extends Connection {
 
     @Override
     void handleFrame(ChannelHandlerContext context, Frame frame) {
-
-        if (peer == null) {
+        Handshake sender = peer;
+        if (sender == null) {
             acceptHandshake(context, Handshake.readFrom(frame.openPayload()));
             return;
         }
         switch (frame.kind()) {
-            case MESSAGE, REQUEST -> transport.dispatchMessage(new InboundMessage(peer, frame, this::sendFrame));
+            case MESSAGE, REQUEST -> transport.dispatchMessage(new InboundMessage(sender, frame, this::sendFrame));
             case PING -> sendFrame(Frame.PONG);
-            default -> throw new CorruptDataException("unexpected frame kind=" + frame.kind() + " from " + peer);
+            default -> throw new CorruptDataException("unexpected frame kind=" + frame.kind() + " from " + sender);
         }
     }
 
@@ -63,16 +82,16 @@ final class InboundConnection extends Connection {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (peer == null || assignedToEventLoop) {
+        Handshake sender = peer;
+        if (sender == null || assignedToEventLoop) {
             return;
         }
         assignedToEventLoop = true;
-        Channel channel = context.channel();
-        if (peer.lane() == Lane.CONTROL) {
+        if (sender.lane() == Lane.CONTROL) {
             startWriting(channel);
             return;
         }
-        EventLoopGroup group = transport.getLaneGroup(peer.lane());
+        EventLoopGroup group = transport.getLaneGroup(sender.lane());
         channel.deregister()
                 .addListener(deregistered -> group.register(channel).addListener(registered -> {
                     if (registered.isSuccess()) {
@@ -82,9 +101,10 @@ final class InboundConnection extends Connection {
     }
 
     private void acceptHandshake(ChannelHandlerContext context, Handshake handshake) {
-        Handshake local = transport.createHandshake(handshake.sender().name(), handshake.lane());
-        boolean isIntendedReceiver = local.sender().name().equals(handshake.receiverName());
-        if (local.isSameCluster(handshake) && isIntendedReceiver) {
+        String reason = transport
+                .createHandshake(handshake.sender().name(), handshake.lane())
+                .findRefusalReason(handshake);
+        if (reason == null) {
             peer = handshake;
             context.channel()
                     .closeFuture()
@@ -92,22 +112,41 @@ final class InboundConnection extends Connection {
                             new Disconnection(handshake.sender(), handshake.lane(), true)));
             return;
         }
+        // The peer closes the connection, or else the handshake timeout does. A close with unread input would reset it,
+        // and the peer could lose the reason.
         refused = true;
-        String reason = local + " refuses " + handshake
-                + (isIntendedReceiver
-                        ? ""
-                        : ", which expected node [" + handshake.receiverName() + "] at this address");
-        LOG.warn(reason);
+        transport.getRefusalLog().logRefusal(reason);
         enqueueFrame(new Frame(Frame.Kind.REFUSAL, 0, 0, new WireWriter().writeString(reason)));
         startWriting(context.channel());
-        context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
 
-    /** A response that finds the queue full is discarded, and its request times out. */
+    /**
+     * Never discards a response silently. A full queue still accepts small frames, and replaces a large response with a
+     * status 429 failure. A peer that lets the queue grow far beyond its limit loses the connection, and with it its requests.
+     */
     private void sendFrame(Frame frame) {
         Handshake destination = peer;
-        if (destination != null && !Transport.shouldDropFrame(destination.sender(), destination.lane(), frame)) {
-            enqueueFrame(frame);
+        if (destination == null || Transport.shouldDropFrame(destination.sender(), destination.lane(), frame)) {
+            return;
+        }
+        if (enqueueFrame(frame)) {
+            overflowBytes.set(0);
+            return;
+        }
+        Frame smallFrame = frame.length() <= MAX_SMALL_FRAME_BYTES
+                ? frame
+                : Frame.ofFailure(
+                        frame.messageType(),
+                        frame.correlationId(),
+                        StoreException.ofOverload(
+                                "node [" + destination.receiverName() + "] cannot queue a response of ["
+                                        + frame.length() + "] bytes, because [" + getQueuedBytes()
+                                        + "] bytes wait to be sent to node ["
+                                        + destination.sender().name() + "]"));
+        if (overflowBytes.addAndGet(smallFrame.getEncodedLength()) <= MAX_QUEUED_BYTES) {
+            forceEnqueueFrame(smallFrame);
+        } else {
+            channel.close();
         }
     }
 }

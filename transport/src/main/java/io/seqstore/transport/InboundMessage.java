@@ -43,14 +43,22 @@ public final class InboundMessage {
         return payload;
     }
 
-    /** Takes ownership of {@code response}. It has no effect for a one-way message. */
+    /**
+     * Takes ownership of {@code response}. It has no effect for a one-way message. If the connection's queue is full,
+     * the sender gets status 429 in place of a large response, so that status does not imply that the request had no effect.
+     */
     public void respond(WireWriter response) {
-        sendResponse(Frame.Kind.RESPONSE, response);
+        if (response.getLength() > Frame.MAX_PAYLOAD_BYTES) {
+            respondWithFailure(StoreException.ofIllegalArgument("the response has [" + response.getLength()
+                    + "] bytes, above the limit of [" + Frame.MAX_PAYLOAD_BYTES + "]; request less at once"));
+        } else {
+            sendResponse(new Frame(Frame.Kind.RESPONSE, messageType, correlationId, response));
+        }
     }
 
     /** Fails the sender's future with {@code StoreException.from(failure)}. */
     public void respondWithFailure(Throwable failure) {
-        sendResponse(Frame.Kind.FAILURE, new WireWriter().writeException(StoreException.from(failure)));
+        sendResponse(Frame.ofFailure(messageType, correlationId, StoreException.from(failure)));
     }
 
     /** Responds with the outcome of {@code response}. */
@@ -62,9 +70,9 @@ public final class InboundMessage {
         });
     }
 
-    private void sendResponse(Frame.Kind responseKind, WireWriter response) {
+    private void sendResponse(Frame response) {
         if (kind == Frame.Kind.REQUEST) {
-            responseSink.accept(new Frame(responseKind, messageType, correlationId, response));
+            responseSink.accept(response);
         }
     }
 }

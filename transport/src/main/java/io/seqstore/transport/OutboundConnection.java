@@ -18,11 +18,17 @@ final class OutboundConnection extends Connection {
     private static final int MAX_UNANSWERED_CHECKS = 8;
 
     private final PendingRequests pendingRequests = new PendingRequests();
+    private final RefusalLog refusalLog;
     private volatile boolean closed;
+    private volatile boolean refused;
     private volatile String closeReason = "connection closed";
     private @Nullable ScheduledFuture<?> livenessTimer;
     private boolean awaitingBytes;
     private int unansweredCheckCount;
+
+    OutboundConnection(RefusalLog refusalLog) {
+        this.refusalLog = refusalLog;
+    }
 
     PendingRequests getPendingRequests() {
         return pendingRequests;
@@ -33,7 +39,12 @@ final class OutboundConnection extends Connection {
         switch (frame.kind()) {
             case RESPONSE, FAILURE -> pendingRequests.completeRequest(frame);
             case PONG -> {}
-            case REFUSAL -> throw new TransportException(frame.openPayload().readString(), false);
+            case REFUSAL -> {
+                refused = true;
+                closeReason = frame.openPayload().readString();
+                refusalLog.logRefusal(closeReason);
+                context.close();
+            }
             default -> throw new CorruptDataException("unexpected frame kind=" + frame.kind());
         }
     }
@@ -59,7 +70,9 @@ final class OutboundConnection extends Connection {
     }
 
     void setCloseReason(Throwable cause) {
-        closeReason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        if (!refused) {
+            closeReason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        }
     }
 
     void markClosed() {
@@ -70,7 +83,7 @@ final class OutboundConnection extends Connection {
     void failRequestsIfClosed(NodeAddress destination) {
         if (closed) {
             pendingRequests.failAll(new TransportException(
-                    "no response from " + destination + ": " + closeReason, hasStartedWriting()));
+                    "no response from " + destination + ": " + closeReason, hasStartedWriting() && !refused));
         }
     }
 

@@ -20,6 +20,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
@@ -64,6 +65,8 @@ public final class Transport implements AutoCloseable {
 
     private final String clusterName;
     private final String nodeName;
+    private final Release release;
+    private final RefusalLog refusalLog = new RefusalLog();
     private final @Nullable TransportTls tls;
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup sharedGroup;
@@ -83,10 +86,14 @@ public final class Transport implements AutoCloseable {
             Executors.newCachedThreadPool(new DefaultThreadFactory("connect", true));
 
     private volatile String clusterUuid = "";
+    private volatile int featureLevel;
     private volatile boolean closed;
 
-    private Transport(Settings settings, @Nullable TransportTls tls) throws IOException {
+    Transport(Settings settings, @Nullable TransportTls tls, Release release) throws IOException {
         this.tls = tls;
+        this.release = release;
+        featureLevel = release.minFeatureLevel();
+        String publishHost = NodeSettings.getPublishHost(settings);
         clusterName = settings.get(NodeSettings.CLUSTER_NAME);
         nodeName = settings.get(NodeSettings.NODE_NAME);
         controlGroup = createGroup("control-io", 1, NioIoHandler.newFactory());
@@ -110,7 +117,7 @@ public final class Transport implements AutoCloseable {
                     if (tls != null) {
                         channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
                     }
-                    channel.pipeline().addLast(new InboundConnection(this));
+                    channel.pipeline().addLast(new InboundConnection(this, channel));
                 }))
                 .bind(bindEndpoint.host(), bindEndpoint.port())
                 .awaitUninterruptibly();
@@ -121,15 +128,13 @@ public final class Transport implements AutoCloseable {
         }
         localAddress = new NodeAddress(
                 nodeName,
-                new Endpoint(
-                        NodeSettings.getPublishHost(settings),
-                        ((InetSocketAddress) bound.channel().localAddress()).getPort()));
+                new Endpoint(publishHost, ((InetSocketAddress) bound.channel().localAddress()).getPort()));
         bound.channel().config().setAutoRead(true);
     }
 
     /** Listens on {@code network.host} and {@code transport.port}. A request for an unregistered type fails with 503. */
     public static Transport start(Settings settings, @Nullable TransportTls tls) throws IOException {
-        return new Transport(settings, tls);
+        return new Transport(settings, tls, Release.CURRENT);
     }
 
     /** Returns the address at which other nodes reach this one. Messages to it use no socket. */
@@ -154,6 +159,11 @@ public final class Transport implements AutoCloseable {
     /** From now on, new connections between this node and one with another cluster uuid are refused. */
     public void setClusterUuid(String uuid) {
         clusterUuid = uuid;
+    }
+
+    /** From now on, new connections between this node and one that cannot run at {@code level} are refused. */
+    public void setFeatureLevel(int level) {
+        featureLevel = level;
     }
 
     /** Registers the handler of a {@code messageType} from 1 to 255. */
@@ -239,7 +249,11 @@ public final class Transport implements AutoCloseable {
     }
 
     Handshake createHandshake(String receiverName, Lane lane) {
-        return new Handshake(clusterName, clusterUuid, localAddress, receiverName, lane);
+        return new Handshake(clusterName, clusterUuid, release, featureLevel, localAddress, receiverName, lane);
+    }
+
+    RefusalLog getRefusalLog() {
+        return refusalLog;
     }
 
     void dispatchMessage(InboundMessage message) {
@@ -313,7 +327,7 @@ public final class Transport implements AutoCloseable {
     }
 
     private OutboundConnection scheduleConnection(Route route) {
-        OutboundConnection connection = new OutboundConnection();
+        OutboundConnection connection = new OutboundConnection(refusalLog);
         connection.enqueueFrame(
                 createHandshake(route.destination.name(), route.lane).toFrame());
         long nowNanos = System.nanoTime();

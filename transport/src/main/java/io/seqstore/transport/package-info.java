@@ -4,7 +4,8 @@
  * <pre>
  * frame     = payloadLength:int32 kind:int8 messageType:int8 correlationId:int64 payloadChecksum:int32
  *             headerChecksum:int32 payload
- * handshake = magic:int32 wireVersion:var clusterName:string clusterUuid:string nodeName:string endpoint lane:var
+ * handshake = magic:int32 layoutVersion:var banner:string clusterUuid:string senderName:string endpoint lane:var
+ *             clusterName:string release:record featureLevel:var receiverName:string
  * </pre>
  *
  * <p>Integers are little-endian and the checksums are CRC32C. The connecting side sends a handshake as its first frame, then

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
@@ -43,12 +44,17 @@ class TransportTest {
     }
 
     private Transport startTransport(String nodeName) throws IOException {
-        Transport transport = Transport.start(
+        return startTransport(nodeName, Release.CURRENT);
+    }
+
+    private Transport startTransport(String nodeName, Release release) throws IOException {
+        Transport transport = new Transport(
                 Settings.EMPTY
                         .withValue("node.name", nodeName)
                         .withValue("transport.port", 0)
                         .withValue("node.processors", 2),
-                null);
+                null,
+                release);
         transport.registerHandler(
                 ECHO,
                 message -> message.respond(
@@ -189,6 +195,81 @@ class TransportTest {
                     .hasMessageContaining("node [" + listener.getLocalAddress().name() + "]")
                     .hasMessageContaining("expected node [previous]");
         }
+    }
+
+    @Test
+    void connectsReleasesOnlyIfBothSupportTheFeatureLevel() throws IOException {
+        Transport first = startTransport("first", new Release("1.0.0", 1, 1));
+        Transport second = startTransport("second", new Release("2.0.0", 1, 2));
+        Transport third = startTransport("third", new Release("3.0.0", 2, 3));
+        assertThat(sendEcho(first, second, Lane.DATA)).succeedsWithin(TIMEOUT);
+        assertThat(sendEcho(second, first, Lane.DATA)).succeedsWithin(TIMEOUT);
+        assertThat(sendEcho(third, second, Lane.DATA)).succeedsWithin(TIMEOUT);
+        assertThat(getFailure(sendEcho(first, third, Lane.DATA))).hasMessageContainingAll("1.0.0", "3.0.0");
+
+        second.setFeatureLevel(2);
+
+        for (var response : List.of(sendEcho(first, second, Lane.SEARCH), sendEcho(second, first, Lane.SEARCH))) {
+            assertThat(getFailure(response))
+                    .hasMessageContainingAll("1.0.0", "2.0.0", "at feature level 2")
+                    .matches(failure -> !((TransportException) failure).isPossiblyDelivered());
+        }
+    }
+
+    @Test
+    void failsAnUnknownRequestAndIgnoresAnUnknownMessage() throws IOException {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        BlockingQueue<Disconnection> disconnections = new LinkedBlockingQueue<>();
+        sender.addDisconnectListener(disconnections::add);
+        sender.send(receiver.getLocalAddress(), Lane.DATA, 255, new WireWriter().writeLong(1));
+        assertThat(getFailure(sender.request(receiver.getLocalAddress(), Lane.DATA, 255, new WireWriter(), TIMEOUT)))
+                .hasMessageContaining("does not serve messageType=255");
+        assertThat(sendEcho(sender, receiver, Lane.DATA)).succeedsWithin(TIMEOUT);
+        assertThat(disconnections).isEmpty();
+    }
+
+    @Test
+    void refusesLargeResponsesAndDeliversSmallOnesWhileTheQueueIsFull() throws IOException {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        WireWriter largeResponse = new WireWriter();
+        largeResponse.reserveBytes(Math.toIntExact(Connection.MAX_QUEUED_BYTES / 4));
+        // The last request answers all of them in one task of the I/O thread, during which the queue cannot drain.
+        List<InboundMessage> requests = new ArrayList<>();
+        receiver.registerHandler(OTHER, message -> {
+            requests.add(message);
+            if (requests.size() == 7) {
+                requests.subList(0, 6).forEach(request -> request.respond(largeResponse));
+                message.respond(new WireWriter().writeString("small"));
+            }
+        });
+        List<CompletableFuture<Integer>> statuses = new ArrayList<>();
+        for (int index = 0; index < 7; index++) {
+            statuses.add(sender.request(receiver.getLocalAddress(), Lane.CONTROL, OTHER, new WireWriter(), TIMEOUT)
+                    .handle((_, failure) ->
+                            failure == null ? 200 : StoreException.from(failure).getStatus()));
+        }
+        assertThat(statuses.stream().map(CompletableFuture::join)).containsExactly(200, 200, 200, 200, 429, 429, 200);
+    }
+
+    @Test
+    void closesAnInboundConnectionWithoutAHandshake() throws IOException {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        BlockingQueue<Disconnection> disconnections = new LinkedBlockingQueue<>();
+        sender.addDisconnectListener(disconnections::add);
+        assertThat(sendEcho(sender, receiver, Lane.DATA)).succeedsWithin(TIMEOUT);
+        Endpoint endpoint = receiver.getLocalEndpoint();
+        try (Socket silent = new Socket(endpoint.host(), endpoint.port())) {
+            silent.setSoTimeout((int) TIMEOUT.toMillis());
+            assertThat(silent.getInputStream().read()).isEqualTo(-1);
+        }
+        assertThat(disconnections).as("closed connections that had a handshake").isEmpty();
+    }
+
+    private static CompletableFuture<WireReader> sendEcho(Transport sender, Transport receiver, Lane lane) {
+        return sender.request(receiver.getLocalAddress(), lane, ECHO, new WireWriter().writeString("x"), TIMEOUT);
     }
 
     @Test

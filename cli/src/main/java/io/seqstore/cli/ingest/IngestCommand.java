@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.common.FileLookups;
+import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.settings.Quantities;
 import java.io.EOFException;
 import java.io.FileInputStream;
@@ -12,12 +13,12 @@ import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.input.BoundedInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,14 +60,10 @@ public final class IngestCommand implements Callable<Integer> {
                 new BulkUploader(connection.openClients(), index, Quantities.parseDuration(retryTimeout), progress);
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             // The timer also sends the lines of a slow pipe, such as tail -f.
-            timer.scheduleWithFixedDelay(
-                    () -> {
-                        uploader.startBulk();
-                        progress.drawProgress(totalBytes);
-                    },
-                    500,
-                    500,
-                    TimeUnit.MILLISECONDS);
+            PeriodicTasks.scheduleTask(timer, Duration.ofMillis(500), () -> {
+                uploader.startBulk();
+                progress.drawProgress(totalBytes);
+            });
             try {
                 for (Path file : files) {
                     loadFile(file, uploader);

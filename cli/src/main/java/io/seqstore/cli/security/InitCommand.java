@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.ssl.SNIHostName;
 import org.bouncycastle.util.IPAddress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -93,9 +94,10 @@ final class InitCommand implements Callable<Integer> {
         }
         List<String> hosts = nameAndHosts.length == 1 ? List.of() : List.of(nameAndHosts[1].split(",", -1));
         for (String host : hosts) {
-            if (!IPAddress.isValid(host) && !DNS_NAME.matcher(host).matches()) {
+            if (!IPAddress.isValid(host) && !isValidDnsName(host)) {
                 throw new IllegalArgumentException(
-                        "host [" + host + "] of node [" + name + "] is neither a DNS name nor an IP address");
+                        "host [" + host + "] of node [" + name + "] is neither an IP address nor a DNS name"
+                                + " that TLS accepts: labels of 1 to 63 letters, digits and inner hyphens");
             }
         }
         return new NodeHosts(
@@ -103,6 +105,15 @@ final class InitCommand implements Callable<Integer> {
                 Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1", "::1"))
                         .distinct()
                         .toList());
+    }
+
+    /** The JDK applies the rules of {@link SNIHostName} to a certificate's names, with a wildcard standing for one label. */
+    private static boolean isValidDnsName(String host) {
+        try {
+            return DNS_NAME.matcher(host).matches() && new SNIHostName(host.replace('*', 'x')).getEncoded().length > 0;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     private CertificateAuthority openAuthority() throws IOException, GeneralSecurityException {

@@ -4,14 +4,16 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import io.seqstore.common.CorruptDataException;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** zstd with pooled native contexts. A pool, unlike a thread-local, also serves virtual threads. */
-final class BlockCodec {
+public final class BlockCodec {
     private static final int COMPRESSION_LEVEL = 1;
 
     /** Faster than the default of 5 or 6, for 0.5% more bytes (journal/122-storage-cpu.md). */
@@ -23,6 +25,19 @@ final class BlockCodec {
     private record Compressor(ZstdCompressCtx context, byte[] outputBuffer) {}
 
     private BlockCodec() {}
+
+    /** Loads zstd's native library, which would otherwise fail only at the first large write or read. */
+    public static void loadLibrary() throws IOException {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new IOException(
+                    "cannot load the zstd library from java.io.tmpdir=" + System.getProperty("java.io.tmpdir")
+                            + ", which must be writable and not mounted noexec; choose another directory with"
+                            + " SEQSTORE_JAVA_OPTS=-Djava.io.tmpdir=DIRECTORY: " + e.getMessage(),
+                    e);
+        }
+    }
 
     /** Returns a zstd frame that is shorter than {@code length}, or else a copy of the input. */
     static byte[] compressBlock(byte[] payload, int length) {

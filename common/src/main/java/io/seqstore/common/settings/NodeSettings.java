@@ -1,6 +1,7 @@
 package io.seqstore.common.settings;
 
 import io.seqstore.common.NodeAddress;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -41,9 +42,23 @@ public final class NodeSettings {
 
     private NodeSettings() {}
 
-    /** Returns {@code network.publish_host}, which defaults to {@code network.host}. */
+    /** Returns {@code network.publish_host}, which defaults to {@code network.host}. Throws if that is a wildcard address. */
     public static String getPublishHost(Settings settings) {
-        return settings.get(settings.contains(NETWORK_PUBLISH_HOST) ? NETWORK_PUBLISH_HOST : NETWORK_HOST);
+        Setting<String> source = settings.contains(NETWORK_PUBLISH_HOST) ? NETWORK_PUBLISH_HOST : NETWORK_HOST;
+        String host = settings.get(source);
+        if (host.isEmpty() || isWildcardAddress(host)) {
+            throw new IllegalArgumentException(source.key() + "=" + host + " is no address that others can connect to:"
+                    + " set network.publish_host to the name or address at which nodes and clients reach this node");
+        }
+        return host;
+    }
+
+    private static boolean isWildcardAddress(String host) {
+        try {
+            return InetAddress.ofLiteral(host).isAnyLocalAddress();
+        } catch (IllegalArgumentException notALiteral) {
+            return false;
+        }
     }
 
     /** Returns {@code node.host_id}, which defaults to the publish host. */

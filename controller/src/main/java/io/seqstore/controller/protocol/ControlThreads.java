@@ -1,9 +1,10 @@
 package io.seqstore.controller.protocol;
 
+import io.seqstore.common.PeriodicTasks;
+import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ public final class ControlThreads {
 
     /** Runs {@code task} now and then periodically, also after it throws. */
     public static void scheduleRepeated(ScheduledExecutorService executor, long intervalMillis, Runnable task) {
-        executor.scheduleWithFixedDelay(() -> runLogged(task), 0, intervalMillis, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(executor, Duration.ZERO, Duration.ofMillis(intervalMillis), task);
     }
 
     private static void runLogged(Runnable task) {

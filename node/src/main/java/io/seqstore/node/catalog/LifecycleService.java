@@ -1,6 +1,7 @@
 package io.seqstore.node.catalog;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -11,7 +12,6 @@ import io.seqstore.common.settings.Settings;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +40,7 @@ public final class LifecycleService implements AutoCloseable {
         this.rolloverService = rolloverService;
         long intervalMillis = settings.get(POLL_INTERVAL).toMillis();
         if (intervalMillis > 0) {
-            scheduler.scheduleWithFixedDelay(
-                    this::applyPolicies, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+            PeriodicTasks.scheduleTask(scheduler, Duration.ofMillis(intervalMillis), this::applyPolicies);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
@@ -12,13 +13,13 @@ import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -55,7 +56,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         delegation = new RangeDelegation(peers, pool, exchange, settings.threadCount(), this::getIndexer);
         peers.getTransport()
                 .registerHandler(MessageTypes.OFFER_REQUEST, message -> handleOfferRequest(message.getPayload()));
-        timer.scheduleWithFixedDelay(this::handleTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(timer, Duration.ofMillis(TICK_MILLIS), this::handleTick);
     }
 
     /**

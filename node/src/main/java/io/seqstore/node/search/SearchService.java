@@ -2,6 +2,7 @@ package io.seqstore.node.search;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -93,7 +94,7 @@ public final class SearchService implements AutoCloseable {
                 peers, message -> runner.handleRequest(message, (_, _) -> new DynamicFields()));
         SearchMessage.RELEASE_CONTEXT.registerHandler(
                 peers, message -> contexts.removeContext(message.getPayload().readLong()));
-        timer.scheduleWithFixedDelay(this::removeExpiredState, 1, 1, TimeUnit.SECONDS);
+        PeriodicTasks.scheduleTask(timer, Duration.ofSeconds(1), this::removeExpiredState);
     }
 
     /** Must receive every metadata version. */

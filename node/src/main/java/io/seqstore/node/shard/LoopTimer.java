@@ -1,8 +1,9 @@
 package io.seqstore.node.shard;
 
+import io.seqstore.common.PeriodicTasks;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the ticks of one loop, at a tenth of the usual rate while the loop has no other task. Confined to its thread. */
@@ -43,7 +44,7 @@ final class LoopTimer {
         if (schedule != null) {
             schedule.cancel(false);
         }
-        schedule = thread.scheduleWithFixedDelay(this::runTick, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+        schedule = PeriodicTasks.scheduleTask(thread, Duration.ofMillis(intervalMillis), this::runTick);
     }
 
     private void runTick() {

@@ -111,14 +111,14 @@ public final class ShardLoop implements Executor {
         if (host != null && affectsHost) {
             host.applyMetadata(metadata);
         }
-        pollers.forEach(Runnable::run);
+        pollers.forEach(ShardLoop::runLogged);
     }
 
     private void runTick() {
         if (host != null) {
             host.tick();
         }
-        pollers.forEach(Runnable::run);
+        pollers.forEach(ShardLoop::runLogged);
     }
 
     private void schedulePass() {
@@ -136,21 +136,30 @@ public final class ShardLoop implements Executor {
             Runnable task;
             for (int taskCount = 0; taskCount < MAX_TASKS_PER_PASS && (task = tasks.poll()) != null; taskCount++) {
                 if (!task.equals(tickTask) && timer.recordTask()) {
-                    runTick();
+                    runLogged(tickTask);
                 }
-                task.run();
+                runLogged(task);
             }
             if (host != null) {
                 host.flush();
             }
             outbox.flushFrames();
         } catch (RuntimeException e) {
-            LOG.error("a shard task failed", e);
+            LOG.error("the flush of a shard loop failed", e);
         } finally {
             passScheduled.set(false);
             if (!tasks.isEmpty()) {
                 schedulePass();
             }
+        }
+    }
+
+    /** A failure must not cancel the other tasks and pollers of a pass, or its flush. */
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            LOG.error("a shard task failed", e);
         }
     }
 

@@ -2,6 +2,7 @@ package io.seqstore.node.shard;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
@@ -24,6 +25,7 @@ import io.seqstore.storage.io.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,14 +80,9 @@ public final class ShardRuntime implements Closeable {
         fileExecutor = Executors.newScheduledThreadPool(
                 Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 2, 8),
                 new DefaultThreadFactory("shard-files", true));
-        fileExecutor.scheduleWithFixedDelay(
-                () -> {
-                    floodStageMonitor.checkDisk();
-                    pressure.pollPeers();
-                },
-                0,
-                MONITOR_INTERVAL_MILLIS,
-                TimeUnit.MILLISECONDS);
+        Duration monitorInterval = Duration.ofMillis(MONITOR_INTERVAL_MILLIS);
+        PeriodicTasks.scheduleTask(fileExecutor, Duration.ZERO, monitorInterval, floodStageMonitor::checkDisk);
+        PeriodicTasks.scheduleTask(fileExecutor, Duration.ZERO, monitorInterval, pressure::pollPeers);
     }
 
     private static void monitorCpuStarvation(ShardLoop loop, PressureMonitor pressure) {

@@ -12,7 +12,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.StoreException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -70,8 +72,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         long periodNanos = services.limits().transferTimeout().toNanos() / 4;
-        timeoutCheck = context.executor()
-                .scheduleWithFixedDelay(() -> closeIfTimedOut(context), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+        timeoutCheck = PeriodicTasks.scheduleTask(
+                context.executor(), Duration.ofNanos(periodNanos), () -> closeIfTimedOut(context));
     }
 
     @Override

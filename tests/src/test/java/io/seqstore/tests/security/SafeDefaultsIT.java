@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class SafeDefaultsIT {
     @Test
     void nonLoopbackAddressRequiresSecurityOrExplicitConsent() throws IOException {
-        Settings exposed = Settings.EMPTY.withValue("network.host", "0.0.0.0");
+        Settings exposed =
+                Settings.EMPTY.withValue("network.host", "0.0.0.0").withValue("network.publish_host", "localhost");
         assertThatThrownBy(() -> new NodeSecurity(exposed)).hasMessageContaining("is not a loopback address");
         assertThatThrownBy(() -> new NodeSecurity(exposed.withValue("security.enabled", true)))
                 .hasMessageContaining("requires security.directory");

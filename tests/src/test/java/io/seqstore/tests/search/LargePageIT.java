@@ -1,0 +1,73 @@
+package io.seqstore.tests.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/** Large responses between two nodes fill the connection's queue. */
+class LargePageIT {
+    private static final int PAGE_SIZE = 150;
+    private static final int CLIENT_COUNT = 10;
+
+    /** The coordinator pauses, as in a long collection, while its requests are being answered. */
+    @Test
+    void servesOrRefusesEveryPageAndAnswersSmallRequests() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(2).withHeap("512m").start();
+                ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            cluster.getClient()
+                    .put(
+                            "/large",
+                            "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0},\"mappings\":{\"enabled\":false}}")
+                    .requireSuccess();
+            String coordinator = cluster.findPrimaryNode("large", 0).equals("node-1") ? "node-2" : "node-1";
+            JsonClient client = cluster.getClient(coordinator).withTimeout(Duration.ofSeconds(60));
+            String item = "{\"index\":{}}\n{\"text\":\"" + "x".repeat(100_000) + "\"}\n";
+            for (int bulk = 0; bulk < 5; bulk++) {
+                client.post("/large/_bulk?refresh=true", item.repeat(PAGE_SIZE / 5))
+                        .requireSuccess();
+            }
+
+            List<Future<Integer>> servedCounts = new ArrayList<>();
+            long deadlineNanos = System.nanoTime() + Duration.ofSeconds(8).toNanos();
+            for (int index = 0; index < CLIENT_COUNT; index++) {
+                servedCounts.add(clients.submit(() -> fetchPages(client, deadlineNanos)));
+            }
+            while (System.nanoTime() < deadlineNanos) {
+                cluster.pauseNode(coordinator);
+                Thread.sleep(400);
+                cluster.resumeNode(coordinator);
+                assertThat(client.get("/large/_count")
+                                .requireSuccess()
+                                .path("count")
+                                .asInt())
+                        .isEqualTo(PAGE_SIZE);
+            }
+            int servedCount = 0;
+            for (Future<Integer> count : servedCounts) {
+                servedCount += count.get();
+            }
+            assertThat(servedCount).isPositive();
+        }
+    }
+
+    private static int fetchPages(JsonClient client, long deadlineNanos) {
+        int servedCount = 0;
+        while (System.nanoTime() < deadlineNanos) {
+            JsonResponse response = client.get("/large/_search?size=" + PAGE_SIZE);
+            if (response.status() != 429) {
+                assertThat(response.requireSuccess().at("/hits/hits").size()).isEqualTo(PAGE_SIZE);
+                servedCount++;
+            }
+        }
+        return servedCount;
+    }
+}

@@ -8,10 +8,14 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class SearchTask implements AutoCloseable {
     public static final String TIMEOUT_ERROR_TYPE = "search_timeout_exception";
 
-    /** The heap that all searches of a node may reserve together. */
+    /** A request that reserves at most this much, such as a count, is not refused because of large ones. */
+    private static final long SMALL_REQUEST_BYTES = 256 * 1024;
+
+    /** The heap that all searches of a node may reserve together. Small requests may exceed it by an eighth. */
     public static final class Budget {
         private final long limitBytes;
         private final AtomicLong reservedBytes = new AtomicLong();
+        private final AtomicLong excessBytes = new AtomicLong();
 
         public Budget(long limitBytes) {
             this.limitBytes = limitBytes;
@@ -28,6 +32,7 @@ public final class SearchTask implements AutoCloseable {
     private volatile boolean cancelled;
     private boolean closed;
     private long reservedBytes;
+    private long excessBytes;
 
     public SearchTask(Budget budget, Duration timeout) {
         this.budget = budget;
@@ -65,7 +70,7 @@ public final class SearchTask implements AutoCloseable {
             checkActive();
         }
         long totalBytes = budget.reservedBytes.addAndGet(byteCount);
-        if (totalBytes > budget.limitBytes) {
+        if (totalBytes > budget.limitBytes && !tryReserveExcess(byteCount)) {
             budget.reservedBytes.addAndGet(-byteCount);
             throw StoreException.ofOverload(
                     "searches would use [" + totalBytes + "] bytes, [" + (reservedBytes + byteCount)
@@ -73,6 +78,18 @@ public final class SearchTask implements AutoCloseable {
                             + "] bytes");
         }
         reservedBytes += byteCount;
+    }
+
+    private boolean tryReserveExcess(long byteCount) {
+        if (closed || byteCount <= 0 || reservedBytes + byteCount > SMALL_REQUEST_BYTES) {
+            return false;
+        }
+        if (budget.excessBytes.addAndGet(byteCount) > budget.limitBytes / 8) {
+            budget.excessBytes.addAndGet(-byteCount);
+            return false;
+        }
+        excessBytes += byteCount;
+        return true;
     }
 
     /** Counts memory that is already allocated, even beyond the budget. */
@@ -93,5 +110,7 @@ public final class SearchTask implements AutoCloseable {
         closed = true;
         cancel();
         releaseBytes(reservedBytes);
+        budget.excessBytes.addAndGet(-excessBytes);
+        excessBytes = 0;
     }
 }

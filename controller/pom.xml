@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>seqstore-controller</artifactId>
-  <description>Metadata state machine, allocation, failure detection and Ratis adapter</description>
+  <description>Metadata state machine, allocation, failure detection and Raft</description>
 
   <dependencies>
     <dependency>
@@ -17,18 +17,6 @@
     <dependency>
       <groupId>io.seqstore</groupId>
       <artifactId>seqstore-transport</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
     </dependency>
     <dependency>
       <groupId>io.microraft</groupId>

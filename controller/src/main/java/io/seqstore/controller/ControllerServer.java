@@ -19,23 +19,31 @@ import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.raft.AppliedState;
-import io.seqstore.controller.raft.RaftNode;
-import io.seqstore.controller.raft.RaftOptions;
+import io.seqstore.controller.raft.MicroRaftMember;
+import io.seqstore.controller.raft.Raft;
+import io.seqstore.controller.raft.RaftDirectory;
+import io.seqstore.controller.raft.RaftPorts;
+import io.seqstore.controller.raft.RaftSettings;
+import io.seqstore.controller.raft.ReplicatedState;
+import io.seqstore.controller.recovery.MetadataRecovery;
 import io.seqstore.controller.server.CommandQueue;
 import io.seqstore.controller.server.FailureDetector;
 import io.seqstore.controller.server.MetadataPublisher;
 import io.seqstore.controller.server.NodeChangeLog;
+import io.seqstore.controller.server.ProcessPorts;
 import io.seqstore.controller.server.RebalanceScheduler;
 import io.seqstore.controller.state.Command;
-import io.seqstore.controller.state.DivergedStateException;
+import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.transport.Disconnection;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -56,13 +64,17 @@ public final class ControllerServer implements AutoCloseable {
     private final Transport transport;
     private final String nodeName;
     private final Duration nodeTimeout;
-    private final RaftNode raft;
+    private final ScheduledExecutorService raftExecutor = ControlThreads.createExecutor("raft");
+    private final Raft raft;
+    private final MetadataRecovery recovery;
     private final CommandQueue commandQueue;
     private final FailureDetector failureDetector;
     private final MetadataPublisher publisher = new MetadataPublisher();
     private final CompletableFuture<?> started;
     private final CompletableFuture<?> failure = new CompletableFuture<>();
     private volatile AppliedState state = AppliedState.INITIAL;
+    private volatile boolean raftLeader;
+    private long raftLeaderTerm;
     private long leaderTerm;
     private long tickCount;
     private boolean stateChangeInFlight;
@@ -71,28 +83,38 @@ public final class ControllerServer implements AutoCloseable {
         this.transport = transport;
         nodeName = settings.get(NodeSettings.NODE_NAME);
         nodeTimeout = settings.get(ControllerSettings.NODE_TIMEOUT);
-        var options = new RaftOptions(
-                nodeName,
-                settings.get(NodeSettings.PATH_DATA),
-                settings.get(ControllerSettings.PATH_RUNTIME),
-                ControllerSettings.getControllers(settings, transport),
-                settings.get(ControllerSettings.REJOIN_TIMEOUT),
-                snapshotInterval);
-        raft = new RaftNode(options, transport, new RaftListener());
-        raft.recordWitness(
-                nodeName, new WitnessStore(nodeName, options.dataDirectory(), options.runtimeDirectory()).getWitness());
+        Path dataDirectory = settings.get(NodeSettings.PATH_DATA);
+        Path runtimeDirectory = settings.get(ControllerSettings.PATH_RUNTIME);
+        var raftPorts = new ProcessPorts(raftExecutor, transport);
+        var ports = new ProcessPorts(executor, transport);
+        raft = new MicroRaftMember(
+                new RaftSettings(
+                        transport.getLocalAddress(),
+                        ControllerSettings.getControllers(settings, transport),
+                        settings.get(ControllerSettings.REJOIN_TIMEOUT),
+                        snapshotInterval),
+                new RaftPorts(
+                        raftPorts,
+                        raftPorts,
+                        RaftDirectory.createLocal(nodeName, dataDirectory, runtimeDirectory),
+                        new Random()),
+                new RaftListener());
+        recovery = new MetadataRecovery(
+                nodeName, raft, ports, ports, new LocalDisk(), dataDirectory, new Random(), ReplicatedState::replayLog);
+        recovery.recordWitness(nodeName, new WitnessStore(nodeName, dataDirectory, runtimeDirectory).getWitness());
         commandQueue = new CommandQueue(raft, executor);
         failureDetector = new FailureDetector(nodeTimeout.toMillis());
         rebalanceScheduler = new RebalanceScheduler(
                 settings.get(ControllerSettings.LOW_WATERMARK_PERCENT),
                 settings.get(ControllerSettings.HIGH_WATERMARK_PERCENT),
                 settings.get(ControllerSettings.REBALANCE_DELAY));
+        recovery.start();
         started = raft.start();
     }
 
-    /** Starts the controller in {@code path.data/controller}, without waiting. The caller must hold the directory lock. */
+    /** Starts the controller in {@code path.data/raft}, without waiting. The caller must hold the directory lock. */
     public static ControllerServer start(Settings settings, Transport transport) throws IOException {
-        return start(settings, transport, RaftOptions.DEFAULT_SNAPSHOT_INTERVAL);
+        return start(settings, transport, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
     static ControllerServer start(Settings settings, Transport transport, int snapshotInterval) throws IOException {
@@ -126,7 +148,8 @@ public final class ControllerServer implements AutoCloseable {
     public void close() {
         executor.shutdownNow();
         rebalanceExecutor.shutdownNow();
-        raft.close();
+        raft.stop().join();
+        raftExecutor.close();
     }
 
     /** Lets a test delay the controller thread. */
@@ -135,7 +158,7 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     boolean isRaftLeader() {
-        return raft.getLeaderTerm() > 0;
+        return raftLeader;
     }
 
     private void registerHandler(int messageType, Consumer<InboundMessage> handler) {
@@ -157,7 +180,7 @@ public final class ControllerServer implements AutoCloseable {
 
     /** Planning visits every shard, so it has its own thread and never delays a failover. */
     private void runRebalanceRound() {
-        if (raft.getLeaderTerm() > 0) {
+        if (raftLeader) {
             List<Command> commands = rebalanceScheduler.planRound(state.metadata(), FaultPoints.getWallClockMillis());
             executor.execute(() -> proposeCommands(commands));
         } else {
@@ -181,8 +204,8 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     private void recordWitness(String witnessName, ClusterWitness witness) {
-        raft.recordWitness(witnessName, witness);
-        if (raft.isStateIncomplete()) {
+        recovery.recordWitness(witnessName, witness);
+        if (recovery.isStateIncomplete()) {
             updateLeadership();
         }
     }
@@ -233,7 +256,7 @@ public final class ControllerServer implements AutoCloseable {
 
     private void requireLeadership() {
         if (leaderTerm == 0) {
-            throw raft.createUnavailableError("it is not the leader");
+            throw Raft.createUnavailableError(nodeName, "it is not the leader");
         }
     }
 
@@ -265,7 +288,7 @@ public final class ControllerServer implements AutoCloseable {
         if (++tickCount % TICKS_PER_SECOND != 0) {
             return;
         }
-        publisher.expirePolls(raft.findVoters());
+        publisher.expirePolls(raft.getVoters());
         failureDetector.removeDepartedNodes(state.metadata());
         if (leaderTerm > 0) {
             proposeCommands(failureDetector.collectLogPositions());
@@ -273,11 +296,11 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     private void updateLeadership() {
-        Command acceptedLoss = raft.getAcceptedLoss();
-        if (acceptedLoss != null && raft.getLeaderTerm() > 0 && !stateChangeInFlight) {
+        Command acceptedLoss = recovery.getAcceptedLoss();
+        if (acceptedLoss != null && raftLeaderTerm > 0 && !stateChangeInFlight) {
             submitStateChanges(List.of(acceptedLoss));
         }
-        long term = raft.isStateIncomplete() ? 0 : raft.getLeaderTerm();
+        long term = recovery.isStateIncomplete() ? 0 : raftLeaderTerm;
         if (term != leaderTerm) {
             LOG.info(
                     term > 0 ? "controller [{}] leads term {}" : "controller [{}] no longer leads term {}",
@@ -322,14 +345,14 @@ public final class ControllerServer implements AutoCloseable {
         }
     }
 
-    private final class RaftListener implements RaftNode.Listener {
+    private final class RaftListener extends ReplicatedState {
         @Override
-        public void onStateApplied(AppliedState applied) {
+        protected void publishState(AppliedState applied) {
             executor.execute(() -> {
                 ClusterMetadata previous = state.metadata();
                 state = applied;
                 commandQueue.followState(applied);
-                raft.recordAppliedState(applied);
+                recovery.recordAppliedState(applied);
                 publisher.publishState(applied);
                 if (leaderTerm == 0) {
                     updateLeadership();
@@ -344,13 +367,18 @@ public final class ControllerServer implements AutoCloseable {
         }
 
         @Override
-        public void onDiverged(DivergedStateException e) {
+        public void handleFailure(RuntimeException e) {
             failure.completeExceptionally(e);
         }
 
         @Override
-        public void onLeaderReady() {
-            executor.execute(ControllerServer.this::updateLeadership);
+        public void changeLeaderTerm(long term) {
+            raftLeader = term > 0;
+            executor.execute(() -> {
+                raftLeaderTerm = term;
+                commandQueue.setLeaderTerm(term);
+                updateLeadership();
+            });
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.seqstore.controller;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,11 +20,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -42,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ControllerClusterTest {
-    private static final String RAFT_DIRECTORY = "controller/" + new UUID(0, 1);
+    private static final String RAFT_DIRECTORY = "raft";
 
     @TempDir
     Path directory;
@@ -77,10 +77,10 @@ class ControllerClusterTest {
         }
     }
 
-    /** The parameter names the files that a crash empties after the snapshot has arrived. */
+    /** The parameter tells whether the log is emptied after the snapshot has arrived. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "snapshot.*", "snapshot.*|log_.*"})
-    void followerWithAnEmptyDiskReceivesASnapshotAndThenFormsAQuorum(String fileNamePattern) throws IOException {
+    @ValueSource(booleans = {false, true})
+    void followerWithAnEmptyDiskReceivesASnapshotAndThenFormsAQuorum(boolean emptied) throws IOException {
         for (int entryNumber = 0; entryNumber < 40; entryNumber++) {
             putEntry("large", "1".repeat(100_000));
         }
@@ -91,19 +91,13 @@ class ControllerClusterTest {
         cluster.awaitRegistrations();
         awaitCaughtUp(followers.getFirst());
         cluster.killMembers(followers.getFirst());
-        Path raftDirectory = directory.resolve(followers.getFirst(), RAFT_DIRECTORY);
-        try (Stream<Path> paths = Files.walk(raftDirectory)) {
-            for (Path path : paths.toList()) {
-                if (path.getFileName().toString().matches(fileNamePattern)) {
-                    Files.write(path, new byte[0]);
-                }
-            }
+        Path log = directory.resolve(followers.getFirst(), RAFT_DIRECTORY, "log");
+        if (emptied) {
+            Files.write(log, new byte[0]);
         }
         cluster.startMembers(followers.getFirst());
         cluster.awaitRegistrations();
-        waitUntil(() -> Stream.ofNullable(raftDirectory.resolve("sm").toFile().listFiles())
-                .flatMap(Stream::of)
-                .anyMatch(file -> file.length() > 100_000));
+        waitUntil(() -> log.toFile().length() > 100_000);
         awaitCaughtUp(followers.getFirst());
         cluster.killMembers(followers.getLast());
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(3);
@@ -143,7 +137,7 @@ class ControllerClusterTest {
     @Test
     void nodeThatSawAnAbandonedVersionStopsTheLeaderUntilTheLossIsAccepted() throws IOException {
         cluster.killMembers("a", "b");
-        copyDirectory(directory.resolve("a"), directory.resolve("image"));
+        takeBlockLevelImage("a");
         copyDirectory(directory.resolve("runtime-a"), directory.resolve("memory-image"));
         cluster.startMembers("a");
         cluster.awaitRegistrations();
@@ -151,7 +145,7 @@ class ControllerClusterTest {
         cluster.killMembers("a", "c");
         restoreBlockLevelImage("a");
         replaceDirectory("runtime-a", "memory-image");
-        Files.move(directory.resolve("c/controller"), directory.resolve("erased-c"));
+        Files.move(directory.resolve("c/raft"), directory.resolve("erased-c"));
         cluster.startMembers("a", "b");
         for (int round = 0; round < 20; round++) {
             putEntry("counter", String.valueOf(round));
@@ -174,14 +168,13 @@ class ControllerClusterTest {
         cluster.killMembers("a", "b", "c");
         for (String name : List.of("a", "b", "c")) {
             eraseRuntimeDirectory(name);
-            // The varint 0x80 0x10 is a length of 2,048 bytes. The checksum that follows the content is wrong.
-            byte[] entry = new byte[4_096];
-            Arrays.fill(entry, 0, torn ? 600 : 2_054, (byte) 0x10);
-            entry[0] = (byte) 0x80;
-            try (var segments =
-                    Files.newDirectoryStream(directory.resolve(name, RAFT_DIRECTORY, "current"), "log_inprogress_*")) {
-                Files.write(segments.iterator().next(), entry, StandardOpenOption.APPEND);
-            }
+            // A frame is Base64, and starts with its length and two checksums. That of the content is wrong.
+            WireWriter header = new WireWriter().writeInt(2_048).writeInt(0);
+            header.writeInt(Checksums.computeCrc32c(header.getBuffer(), 0, header.getLength()));
+            String frame = Base64.getEncoder().encodeToString(header.toByteArray())
+                    + "A".repeat(600)
+                    + (torn ? "\0" : "A").repeat(2_048 - 600);
+            Files.writeString(directory.resolve(name, RAFT_DIRECTORY, "log"), frame, StandardOpenOption.APPEND);
         }
         cluster.startMembers("a", "b", "c");
         if (!torn) {
@@ -210,7 +203,7 @@ class ControllerClusterTest {
     @ValueSource(booleans = {true, false})
     void blockLevelImageAndLaggingFollowerDoNotFormAQuorum(boolean rebooted) throws IOException {
         cluster.killMembers("a", "b");
-        copyDirectory(directory.resolve("a"), directory.resolve("image"));
+        takeBlockLevelImage("a");
         cluster.startMembers("a");
         putEntry("only-on-a-and-c", "1");
         cluster.killMembers("a", "c");
@@ -245,15 +238,11 @@ class ControllerClusterTest {
     @Test
     void controllerWithACorruptLogRejoins() throws IOException {
         cluster.killMembers("a");
-        try (Stream<Path> paths = Files.walk(directory.resolve("a"))) {
-            for (Path path : paths.filter(file -> file.getFileName().toString().matches("log_.*|snapshot.*\\d"))
-                    .toList()) {
-                byte[] bytes = Files.readAllBytes(path);
-                bytes[20] ^= 1;
-                Files.write(path, bytes);
-            }
-        }
-        Files.delete(directory.resolve("a/controller/marker"));
+        Path log = directory.resolve("a", RAFT_DIRECTORY, "log");
+        byte[] bytes = Files.readAllBytes(log);
+        bytes[20] ^= 1;
+        Files.write(log, bytes);
+        Files.delete(findMarker("a").orElseThrow());
         cluster.startMembers("a");
         awaitCaughtUp("a");
         cluster.killMembers("b");
@@ -310,8 +299,8 @@ class ControllerClusterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"log_inprogress.*", "snapshot.*"})
-    void soleControllerSurvivesACorruptLogOrSnapshot(String fileNamePattern) throws IOException {
+    @ValueSource(strings = {"log", "log.mirror"})
+    void soleControllerSurvivesACorruptCopyOfItsLog(String fileNamePattern) throws IOException {
         restartSoleControllerWithCorruptFiles(fileNamePattern);
         assertThat(putEntry("next", "1").findEntry("test", "last").json()).isEqualTo("marker-text");
         cluster.killMembers("sole");
@@ -321,7 +310,7 @@ class ControllerClusterTest {
 
     @Test
     void soleControllerDoesNotServeALogThatLostAnEntry() throws IOException {
-        restartSoleControllerWithCorruptFiles("log_inprogress.*|snapshot.*");
+        restartSoleControllerWithCorruptFiles("log|log.mirror");
         assertNoMetadataIsServed();
     }
 
@@ -359,25 +348,34 @@ class ControllerClusterTest {
     }
 
     @Test
-    void corruptTermFilesOnAllControllersLoseNoLog() throws IOException {
+    void changedGroupAndModeAfterARebootNeedNoOperator() throws IOException {
         cluster.killMembers("a", "b", "c");
         for (String name : List.of("a", "b", "c")) {
-            Files.writeString(directory.resolve(name, RAFT_DIRECTORY, "current/raft-meta"), "corrupt");
             eraseRuntimeDirectory(name);
+            try (Stream<Path> paths = Files.walk(directory.resolve(name))) {
+                for (Path path : paths.toList()) {
+                    Files.setAttribute(path, "unix:gid", Files.getAttribute(path, "unix:gid"));
+                    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxrwx---"));
+                }
+            }
         }
         cluster.startMembers("a", "b", "c");
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
     }
 
     @Test
-    void snapshotInANewerFormatStopsTheStartAndIsKept() throws IOException {
+    void logInANewerFormatStopsTheStartAndIsKept() throws IOException {
         cluster.killMembers("a");
         WireWriter writer = new WireWriter().writeInt(0).writeInt(99);
         writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), 0, writer.getLength()));
-        Path snapshot = Files.write(directory.resolve("a", RAFT_DIRECTORY, "sm/snapshot.9_999"), writer.toByteArray());
+        byte[] bytes = new WireWriter()
+                .writeInt(writer.getLength())
+                .writeRawBytes(writer.getBuffer(), 0, writer.getLength())
+                .toByteArray();
+        Path log = Files.write(directory.resolve("a", RAFT_DIRECTORY, "log"), bytes);
         cluster.startMembers("a");
         assertThatThrownBy(cluster.getServer("a").getStartup()::join).hasMessageContaining("formatVersion=99");
-        assertThat(snapshot).exists();
+        assertThat(log).hasBinaryContent(bytes);
     }
 
     private ClusterMetadata putEntry(String name, String json) {
@@ -414,7 +412,24 @@ class ControllerClusterTest {
         throw new AssertionError("no controller reports lost metadata");
     }
 
-    /** The marker keeps its inode and change time, as in an image of the file system. */
+    /** The marker keeps its inode and creation time, as in an image of the file system. */
+    private void takeBlockLevelImage(String name) throws IOException {
+        copyDirectory(directory.resolve(name), directory.resolve("image"));
+        Path marker = findMarker(name).orElseThrow();
+        Path imageMarker = directory.resolve("image", RAFT_DIRECTORY).resolve(marker.getFileName());
+        Files.delete(imageMarker);
+        Files.createLink(imageMarker, marker);
+    }
+
+    private Optional<Path> findMarker(String name) {
+        Path raftDirectory = directory.resolve(name, RAFT_DIRECTORY);
+        return Stream.ofNullable(raftDirectory.toFile().list())
+                .flatMap(Stream::of)
+                .filter(fileName -> fileName.matches("marker-\\d+"))
+                .map(raftDirectory::resolve)
+                .findAny();
+    }
+
     private void restoreBlockLevelImage(String name) throws IOException {
         Files.move(directory.resolve(name, RAFT_DIRECTORY), directory.resolve("newer-log"));
         Files.move(directory.resolve("image", RAFT_DIRECTORY), directory.resolve(name, RAFT_DIRECTORY));
@@ -437,6 +452,7 @@ class ControllerClusterTest {
     private void restartSoleControllerWithCorruptFiles(String fileNamePattern) throws IOException {
         cluster.close();
         cluster = new EmbeddedControllers(directory, "sole");
+        int entryOffset = (int) Files.size(directory.resolve("sole", RAFT_DIRECTORY, "log"));
         putEntry("last", "marker-text");
         Path image = directory.resolve("image");
         copyDirectory(directory.resolve("sole"), image);
@@ -445,8 +461,9 @@ class ControllerClusterTest {
         try (Stream<Path> paths = Files.walk(Files.move(image, directory.resolve("sole")))) {
             for (Path file : paths.filter(path -> path.getFileName().toString().matches(fileNamePattern))
                     .toList()) {
-                Files.writeString(
-                        file, Files.readString(file, ISO_8859_1).replace("marker-text", "marker-teXt"), ISO_8859_1);
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[entryOffset + 20] ^= 1;
+                Files.write(file, bytes);
             }
         }
         cluster.startMembers("sole");
@@ -455,8 +472,7 @@ class ControllerClusterTest {
     /** A controller writes its progress record once it has caught up. */
     private void awaitCaughtUp(String name) {
         Path runtimeDirectory = directory.resolve("runtime-" + name);
-        Path marker = directory.resolve(name).resolve("controller/marker");
-        waitUntil(() -> Files.exists(marker) && hasFiles(runtimeDirectory));
+        waitUntil(() -> findMarker(name).isPresent() && hasFiles(runtimeDirectory));
     }
 
     private static void waitUntil(BooleanSupplier condition) {

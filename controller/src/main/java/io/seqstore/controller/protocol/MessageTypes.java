@@ -11,13 +11,8 @@ public final class MessageTypes {
     public static final int READ_VERSION = 7;
     public static final int READ_WITNESS = 8;
     public static final int APPROVE_RECOVERY = 9;
-    public static final int RAFT_STATUS = 10;
-    public static final int RAFT_REQUEST_VOTE = 11;
-    public static final int RAFT_APPEND_ENTRIES = 12;
-    public static final int RAFT_INSTALL_SNAPSHOT = 13;
-    public static final int RAFT_START_ELECTION = 14;
-    public static final int RAFT_MESSAGE = 15;
-    public static final int RAFT_MEMBER_STATUS = 16;
+    public static final int RAFT_MESSAGE = 11;
+    public static final int RAFT_MEMBER_STATUS = 12;
 
     private MessageTypes() {}
 }

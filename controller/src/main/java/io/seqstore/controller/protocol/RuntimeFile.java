@@ -62,7 +62,7 @@ public final class RuntimeFile implements RuntimeRecord {
             if (lastRecord.length == 0) {
                 createPrivateDirectory(directory);
             }
-            // Ratis interrupts its threads, which would abort a write to a FileChannel.
+            // An interrupt would abort a write to a FileChannel.
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
                 file.write(record);
             }
@@ -74,7 +74,7 @@ public final class RuntimeFile implements RuntimeRecord {
         }
     }
 
-    public void deleteRecord() {
+    private void deleteRecord() {
         try {
             if (Files.exists(path)) {
                 Files.delete(path);

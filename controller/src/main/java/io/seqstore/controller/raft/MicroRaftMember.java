@@ -475,7 +475,7 @@ public final class MicroRaftMember implements Raft {
     }
 
     private StoreException createUnavailableError(String reason) {
-        return new StoreException(503, "not_master_exception", "controller [" + nodeName + "]: " + reason);
+        return Raft.createUnavailableError(nodeName, reason);
     }
 
     private final class NodeHost implements EventLoop, MicroRaftNode.Host {

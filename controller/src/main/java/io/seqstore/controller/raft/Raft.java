@@ -1,6 +1,7 @@
 package io.seqstore.controller.raft;
 
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.StoreException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,10 @@ public interface Raft {
 
         /** Reports that the member has stopped because another method threw {@code failure}. */
         void handleFailure(RuntimeException failure);
+    }
+
+    static StoreException createUnavailableError(String nodeName, String reason) {
+        return new StoreException(503, "not_master_exception", "controller [" + nodeName + "]: " + reason);
     }
 
     /** Opens the directory. The future fails if it cannot be read or has a newer format. */

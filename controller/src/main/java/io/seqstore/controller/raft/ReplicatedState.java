@@ -1,41 +1,56 @@
 package io.seqstore.controller.raft;
 
 import io.seqstore.common.wire.WireReader;
-import io.seqstore.controller.protocol.StateFile;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.state.ControllerState;
 import io.seqstore.controller.state.StateChange;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.jspecify.annotations.Nullable;
 
-/** Applies Ratis's log entries to a {@link ControllerState}. Not thread-safe. */
-final class ReplicatedState {
-    private ControllerState state;
+/** Applies the log to a {@link ControllerState}. Not thread-safe. */
+public abstract class ReplicatedState implements Raft.StateMachine {
+    private AppliedState applied = AppliedState.INITIAL;
 
-    ReplicatedState() {
-        state = ControllerState.EMPTY;
+    /** Returns the state that would result if all of {@code log} were committed. */
+    public static AppliedState replayLog(RaftLog log) {
+        AppliedState result =
+                readState(log.snapshot().lastEntry().index(), log.snapshot().state());
+        for (RaftLog.Entry entry : log.entries()) {
+            result = applyPayload(result, entry.payload());
+        }
+        return result;
     }
 
-    ReplicatedState(Path snapshotPath) throws IOException {
-        state = ControllerState.readSnapshot(StateFile.readFile(snapshotPath));
+    protected abstract void publishState(AppliedState state);
+
+    @Override
+    public final void applyEntry(long index, byte[] payload) {
+        applied = applyPayload(applied, payload);
+        publishState(applied);
     }
 
-    void writeSnapshot(Path path) throws IOException {
-        StateFile.writeFile(path, state::writeSnapshot);
+    @Override
+    public final byte[] takeSnapshot() {
+        WireWriter writer = new WireWriter();
+        applied.state().writeSnapshot(writer);
+        return writer.toByteArray();
     }
 
-    /** Returns null if the entry has no effect. */
-    @Nullable
-    StateChange applyEntry(LogEntryProto entry) {
-        StateChange change = StateChange.readFrom(
-                new WireReader(entry.getStateMachineLogEntry().getLogData().toByteArray()));
-        boolean superseded = state.isSuperseded(change);
-        state = state.applyChange(change);
-        return superseded ? null : change;
+    @Override
+    public final void restoreSnapshot(long index, byte[] snapshot) {
+        applied = readState(index, snapshot);
+        publishState(applied);
     }
 
-    AppliedState toAppliedState(long raftIndex, @Nullable StateChange change) {
-        return new AppliedState(raftIndex, state, change);
+    private static AppliedState readState(long index, byte[] snapshot) {
+        return new AppliedState(
+                index,
+                snapshot.length == 0 ? ControllerState.EMPTY : ControllerState.readSnapshot(new WireReader(snapshot)),
+                null);
+    }
+
+    private static AppliedState applyPayload(AppliedState previous, byte[] payload) {
+        StateChange change = payload.length == 0 ? null : StateChange.readFrom(new WireReader(payload));
+        return change == null || previous.state().isSuperseded(change)
+                ? new AppliedState(previous.raftIndex() + 1, previous.state(), null)
+                : new AppliedState(previous.raftIndex() + 1, previous.state().applyChange(change), change);
     }
 }

@@ -1,8 +1,5 @@
 /**
- * Replicates the state machine with Apache Ratis.
- *
- * <p>{@code path.data/controller} holds Ratis's checksummed log segments, snapshots in the {@link
- * io.seqstore.controller.protocol.StateFile} format, and the two files of {@link
- * io.seqstore.controller.raft.DirectoryFingerprint}.
+ * Replicates the metadata log. {@link io.seqstore.controller.raft.Raft} is the interface, and only the classes behind it
+ * use MicroRaft. {@link io.seqstore.controller.raft.RaftDirectory} stores the log.
  */
 package io.seqstore.controller.raft;

@@ -5,7 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.raft.AppliedState;
-import io.seqstore.controller.raft.RaftNode;
+import io.seqstore.controller.raft.Raft;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
 import io.seqstore.controller.state.ControllerState;
@@ -24,16 +24,17 @@ public final class CommandQueue {
 
     private record Submission(List<Command> commands, int byteCount, CompletableFuture<WireWriter> response) {}
 
-    private final RaftNode raft;
+    private final Raft raft;
     private final Executor executor;
     private final Queue<Submission> queue = new ArrayDeque<>();
     private final Planner planner = new Planner(PlacementRule.DEFAULT);
     private ControllerState state = ControllerState.EMPTY;
     private long nextDeadlineMillis = Long.MAX_VALUE;
+    private long leaderTerm;
     private long queuedBytes;
     private boolean appending;
 
-    public CommandQueue(RaftNode raft, Executor executor) {
+    public CommandQueue(Raft raft, Executor executor) {
         this.raft = raft;
         this.executor = executor;
     }
@@ -42,6 +43,10 @@ public final class CommandQueue {
         state = applied.state();
         planner.followState(state, applied.change());
         nextDeadlineMillis = planner.computeNextDeadlineMillis(state);
+    }
+
+    public void setLeaderTerm(long term) {
+        leaderTerm = term;
     }
 
     public boolean isPlanDue(long nowMillis) {
@@ -98,12 +103,11 @@ public final class CommandQueue {
     }
 
     private CompletableFuture<List<CommandResult>> commitPlan(Planner.Plan plan) {
-        return raft.appendEntry(plan.change().writeTo(new WireWriter())).thenApply(reply -> {
-            if (!reply.readBoolean()) {
-                throw raft.createUnavailableError("the state changed while the entry was appended");
-            }
-            return plan.results();
-        });
+        // No other entry with a payload is in flight in this term, so the change applies to the state it was planned
+        // on.
+        return raft.appendEntry(
+                        leaderTerm, plan.change().writeTo(new WireWriter()).toByteArray())
+                .thenApply(_ -> plan.results());
     }
 
     private void completeSubmissions(List<Submission> batch, List<CommandResult> results) {

@@ -42,7 +42,7 @@ class DiskFaultIT {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 String leader = scenario.findControllerLeader("node-1");
                 long previousCount = scenario.countTriggeredFaults(leader);
-                scenario.injectFault(new Fault.FailedFsync(".*/data/controller/.*/log_inprogress.*"), leader);
+                scenario.injectFault(new Fault.FailedFsync(".*/data/raft/log"), leader);
                 scenario.killNodes(scenario.findPrimaryNode());
                 waitUntil("the fsync fails", () -> scenario.countTriggeredFaults(leader) > previousCount);
                 restartNode(scenario, leader);

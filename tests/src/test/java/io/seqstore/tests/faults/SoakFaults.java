@@ -25,7 +25,7 @@ final class SoakFaults {
             .flatMap(List::stream)
             .toList();
     private static final List<String> PATH_PATTERNS =
-            List.of(".*/wal/.*", ".*/copies/.*", ".*/controller/.*", "(?!.*/(wal|controller)\\b).*/data/.*");
+            List.of(".*/wal/.*", ".*/copies/.*", ".*/raft/.*", "(?!.*/(wal|raft)\\b).*/data/.*");
 
     private final FaultScenario scenario;
     private final RandomGenerator random;

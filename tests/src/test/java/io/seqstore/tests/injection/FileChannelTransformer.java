@@ -19,7 +19,7 @@ import java.security.ProtectionDomain;
 
 /**
  * Makes the JDK's file channel call {@link FileChannelHook} on every write and fsync. Disk faults therefore reach
- * Lucene and Ratis too, and a missing fsync in the server is detected without the server's cooperation.
+ * Lucene too, and a missing fsync in the server is detected without the server's cooperation.
  */
 final class FileChannelTransformer implements ClassFileTransformer {
     static final String TARGET_CLASS_NAME = "sun.nio.ch.FileChannelImpl";

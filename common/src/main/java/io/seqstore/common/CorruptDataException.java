@@ -11,4 +11,9 @@ public class CorruptDataException extends StoreException {
     public CorruptDataException(String reason, @Nullable Throwable cause) {
         super(500, "corrupt_index_exception", reason, cause);
     }
+
+    /** Returns status 503, for a reader that has already failed its copy or discarded its search index. */
+    public StoreException toUnavailableCopy() {
+        return new StoreException(503, getType(), getReason(), this);
+    }
 }

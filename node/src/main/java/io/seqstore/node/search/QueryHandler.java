@@ -2,6 +2,7 @@ package io.seqstore.node.search;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.Json;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -92,8 +93,12 @@ final class QueryHandler {
                 requireNonNull(context.viewsByShardIndex.get(hits.getFirst().shardIndex()));
         try (QueryContext queryContext =
                 new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
-            new HitRenderer(source.fetchOptions(), source.query(), source.order(), queryContext)
-                    .renderHits(hits, shard::loadDocuments, consumer);
+            shard.view()
+                    .runGuarded(
+                            () -> new HitRenderer(source.fetchOptions(), source.query(), source.order(), queryContext)
+                                    .renderHits(hits, shard::loadDocuments, consumer));
+        } catch (CorruptDataException e) {
+            throw e.toUnavailableCopy();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

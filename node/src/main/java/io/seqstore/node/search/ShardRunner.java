@@ -110,8 +110,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
                             target.shardIndex(), _ -> views.openView(target.shardId(), seqNo)));
             return null;
         } catch (CorruptDataException e) {
-            // The reader has already failed the copy or discarded its search index.
-            return new StoreException(503, "corrupt_index_exception", String.valueOf(e.getMessage()), e);
+            return e.toUnavailableCopy();
         } catch (IOException | RuntimeException e) {
             StoreException error = StoreException.from(e);
             logIfUnexpected(error);

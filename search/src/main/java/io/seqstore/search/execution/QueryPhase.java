@@ -45,30 +45,36 @@ public final class QueryPhase {
             Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
         try (QueryContext context = new QueryContext(view, index, indexNames, source.nowMillis(), task)) {
-            ShardAggregator aggregator =
-                    new ShardAggregator(source.aggregations(), context, shardIndex, documentLoader);
-            HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
-            TopHits topHits = source.size() == 0
-                    ? null
-                    : new TopHits(
-                            source.order(),
-                            source.getWindowSize(),
-                            shardIndex,
-                            context,
-                            source.searchAfter(),
-                            after,
-                            getBottomHit());
-            ShardSearch search = new ShardSearch(source, context, aggregator, counter, topHits);
-            search.collectSegments();
-            QueryResult result = new QueryResult(source, aggregator.buildResults(), context.getFieldErrors());
-            result.hits = topHits == null ? List.of() : topHits.drainHits();
-            result.totalHits = counter.getShardCount();
-            result.maxScore = search.getMaxScore();
-            result.skippedShardCount = search.isSkipped() ? 1 : 0;
             WireWriter encodedResult = new WireWriter();
-            result.writeTo(encodedResult);
+            view.runGuarded(
+                    () -> computeResult(shardIndex, context, documentLoader).writeTo(encodedResult));
             mergeResult(encodedResult.toReader());
         }
+    }
+
+    private QueryResult computeResult(
+            int shardIndex, QueryContext context, Function<long[], List<StoredDocument>> documentLoader)
+            throws IOException {
+        ShardAggregator aggregator = new ShardAggregator(source.aggregations(), context, shardIndex, documentLoader);
+        HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
+        TopHits topHits = source.size() == 0
+                ? null
+                : new TopHits(
+                        source.order(),
+                        source.getWindowSize(),
+                        shardIndex,
+                        context,
+                        source.searchAfter(),
+                        after,
+                        getBottomHit());
+        ShardSearch search = new ShardSearch(source, context, aggregator, counter, topHits);
+        search.collectSegments();
+        QueryResult result = new QueryResult(source, aggregator.buildResults(), context.getFieldErrors());
+        result.hits = topHits == null ? List.of() : topHits.drainHits();
+        result.totalHits = counter.getShardCount();
+        result.maxScore = search.getMaxScore();
+        result.skippedShardCount = search.isSkipped() ? 1 : 0;
+        return result;
     }
 
     private synchronized @Nullable Hit getBottomHit() {

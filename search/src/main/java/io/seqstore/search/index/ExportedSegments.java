@@ -1,6 +1,7 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class ExportedSegments<T> implements Closeable {
         for (SegmentLeaf segment : segments) {
             if (segment.getInfo().fileName().equals(fileName) && segment.tryIncRef()) {
                 try (Closeable _ = segment::decRef) {
-                    segment.copyBytes(offset, length, target);
+                    MappedReads.runGuarded(List.of(segment), () -> segment.copyBytes(offset, length, target));
                 }
                 return true;
             }

@@ -1,5 +1,6 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,11 @@ public final class SearchView implements AutoCloseable {
 
     public IndexReader getReader() {
         return searcher.getIndexReader();
+    }
+
+    /** Every read of the view runs inside this call; see {@link MappedReads#runGuarded}. */
+    public void runGuarded(IORunnable action) throws IOException {
+        MappedReads.runGuarded(getReader() instanceof IndexSnapshot snapshot ? snapshot.segments : List.of(), action);
     }
 
     public long getMaxSeqNo() {

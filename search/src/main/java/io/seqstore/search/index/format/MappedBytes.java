@@ -4,10 +4,19 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 
-/** Unaligned little-endian reads of a mapped file. */
-record MappedBytes(MemorySegment memory) {
+/**
+ * Unaligned little-endian reads of a mapped file. After SIGBUS in one of these, the JVM throws {@link InternalError} at
+ * the thread's next safepoint. In a checksum intrinsic or native code it aborts, so the mapping is not exposed.
+ */
+final class MappedBytes {
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    private final MemorySegment memory;
+
+    MappedBytes(MemorySegment memory) {
+        this.memory = memory;
+    }
 
     byte getByte(int offset) {
         return memory.get(ValueLayout.JAVA_BYTE, offset);

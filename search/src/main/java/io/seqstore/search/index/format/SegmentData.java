@@ -1,5 +1,6 @@
 package io.seqstore.search.index.format;
 
+import io.seqstore.common.Checksums;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -8,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.zip.CRC32C;
 
 /**
  * The bytes of a segment file. Thread-safe. Readers verify each page before its first use, so corrupt bytes are not
@@ -22,6 +22,7 @@ public final class SegmentData {
     static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
     private static final int TRAILER_BYTES = 12;
+    private static final ThreadLocal<byte[]> PAGE_BUFFERS = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
 
     final MappedBytes data;
 
@@ -49,6 +50,18 @@ public final class SegmentData {
 
     public int getSizeBytes() {
         return data.getLength();
+    }
+
+    /** Detects a truncation of the open file, after which its last page reads as zeros without a signal. */
+    public void verifyLength() {
+        if (data.getInt(data.getLength() - Integer.BYTES) != MAGIC) {
+            throw reportCorruption("it no longer ends with its trailer at length=" + data.getLength());
+        }
+    }
+
+    /** Has the index rebuilt, and returns the exception to throw. */
+    public CorruptDataException reportCorruption(String defect) {
+        return corruptionReporter.apply(defect);
     }
 
     /** Decodes the field directory. */
@@ -96,15 +109,14 @@ public final class SegmentData {
 
     private void verifyPage(int page) {
         int offset = page << PAGE_SHIFT;
-        CRC32C checksum = new CRC32C();
-        checksum.update(data.memory()
-                .asSlice(offset, Math.min(PAGE_BYTES, contentBytes - offset))
-                .asByteBuffer());
+        int length = Math.min(PAGE_BYTES, contentBytes - offset);
+        byte[] bytes = PAGE_BUFFERS.get();
+        data.copyBytes(offset, bytes, 0, length);
+        int actual = Checksums.computeCrc32c(bytes, 0, length);
         int expected = data.getInt(contentBytes + page * Integer.BYTES);
-        verifiedPages[page] = (int) checksum.getValue() == expected;
-        if (!verifiedPages[page]) {
-            throw corruptionReporter.apply(
-                    "checksum=" + (int) checksum.getValue() + " at offset=" + offset + ", expected " + expected);
+        verifiedPages[page] = actual == expected;
+        if (actual != expected) {
+            throw reportCorruption("checksum=" + actual + " at offset=" + offset + ", expected " + expected);
         }
     }
 }

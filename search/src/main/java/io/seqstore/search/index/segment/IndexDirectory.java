@@ -67,7 +67,7 @@ public final class IndexDirectory {
             return new SegmentLeaf(new Segment(info, data, arena), liveDocuments);
         } catch (NoSuchFileException _) {
             throw reportCorruption(info.fileName(), "it is missing");
-        } catch (CorruptDataException e) {
+        } catch (IOException | CorruptDataException | InternalError e) {
             arena.close();
             throw e;
         }

@@ -1,0 +1,39 @@
+package io.seqstore.search.index.segment;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.util.IORunnable;
+
+/** Turns a failed read of a mapped segment into corruption of its index. */
+public final class MappedReads {
+    private MappedReads() {}
+
+    /**
+     * Runs {@code action}, which reads {@code segments} of one index. If a page was unreadable or a file truncated, the
+     * index is marked for a rebuild and {@code CorruptDataException} is thrown, so the action's output must be discarded.
+     */
+    public static void runGuarded(List<SegmentLeaf> segments, IORunnable action) throws IOException {
+        try {
+            verifyLengths(segments);
+            try {
+                action.run();
+            } finally {
+                verifyLengths(segments);
+            }
+        } catch (InternalError e) {
+            if (segments.isEmpty()) {
+                throw e;
+            }
+            throw segments.getFirst()
+                    .segment
+                    .data
+                    .reportCorruption("a page of this or another segment is unreadable: " + e.getMessage());
+        }
+    }
+
+    private static void verifyLengths(List<SegmentLeaf> segments) {
+        for (SegmentLeaf leaf : segments) {
+            leaf.segment.data.verifyLength();
+        }
+    }
+}

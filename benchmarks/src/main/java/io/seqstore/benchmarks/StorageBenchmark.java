@@ -109,7 +109,7 @@ public final class StorageBenchmark {
                     durableSignal.acquireUninterruptibly();
                 }
                 pending.copy.advanceGlobalCheckpoint(pending.lastSeqNo);
-                pending.copy.appendState(1, 1, -1);
+                pending.copy.appendState(1, 1, 1, -1);
             }
         }
         double documentCount = (double) batchCount * BATCH_SIZE;

@@ -126,8 +126,9 @@ public final class Node implements AutoCloseable {
     /** Registers with the controllers in the background, then opens the assigned copies. */
     public CompletableFuture<?> joinCluster(Endpoint httpEndpoint) {
         NodeStorage storage = shards.getStorage();
-        return stopOnFailure(controller
-                .registerNode(httpEndpoint, Long.toHexString(storage.getDiskId()), storage::getDurablePosition)
+        return stopOnFailure(shards.reportPreviousProcess()
+                .thenCompose(_ -> controller.registerNode(
+                        httpEndpoint, Long.toHexString(storage.getDiskId()), storage::getDurablePosition))
                 .thenCompose(shards::startHosts)
                 .thenRun(() -> {
                     joined = true;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
-import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.CopyExecutor;
@@ -37,12 +37,11 @@ final class LocalShard implements CopyExecutor {
     private final HostContext host;
     private final ShardId shardId;
     private final Consumer<LocalShard> flushScheduler;
+    private final CopyReporter reporter;
     private State state;
     private @Nullable ShardMetadata shard;
     private int backgroundTaskCount;
     private long nextFileOperationMillis;
-    private long reportedInSyncVersion = -1;
-    private boolean reportedUsable;
 
     /** Carried over to rebuilt files, so that they keep rejecting deposed primaries. */
     private long highestTerm;
@@ -72,6 +71,7 @@ final class LocalShard implements CopyExecutor {
         this.host = host;
         this.shardId = shardId;
         this.flushScheduler = flushScheduler;
+        reporter = new CopyReporter(host);
         state = recoveredStore == null ? new Missing() : new Loaded(recoveredStore);
     }
 
@@ -198,6 +198,11 @@ final class LocalShard implements CopyExecutor {
         return backgroundTaskCount > 0;
     }
 
+    @Override
+    public void runAndFlush(Runnable action) {
+        runOnOpenCopy(_ -> action.run());
+    }
+
     private void finishBackgroundTask(Runnable callback) {
         backgroundTaskCount--;
         runGuarded(callback);
@@ -217,11 +222,11 @@ final class LocalShard implements CopyExecutor {
 
     private void answerAsFailedCopy(Failed failed, String senderNode, ShardMessage message, ToReplica payload) {
         long term = failed.copy().getContext().getLog().getTerm();
-        // A session that began after the failure, outside the required set, proves that no admission is pending.
+        // A session that began after the failure, for a copy that is no candidate, proves that no admission is pending.
         boolean newSession = message.term() > term
                 || (message.term() == term
                         && message.sessionId() > failed.copy().getSessionId());
-        if (failed.corrupt() && newSession && payload instanceof ToReplica.Reconcile request && !request.required()) {
+        if (failed.corrupt() && newSession && payload instanceof ToReplica.Reconcile request && !request.candidate()) {
             discardFiles("the copy is corrupt");
         } else {
             host.getPorts()
@@ -233,7 +238,7 @@ final class LocalShard implements CopyExecutor {
                                     message.term(),
                                     message.replicaIncarnation(),
                                     message.sessionId(),
-                                    new ToPrimary.CopyFailed(failed.reason())));
+                                    new ToPrimary.CopyFailed(failed.corrupt(), failed.reason())));
         }
     }
 
@@ -292,42 +297,36 @@ final class LocalShard implements CopyExecutor {
     }
 
     /**
-     * Unreadable files of an in-sync copy may be the last ones, so they stay until the copy is removed. A node without
+     * Unreadable files of an in-sync copy may be the last ones, so they stay until the copy is removed, and
+     * those of an eligible copy until the shard has a primary. A node without
      * files is named primary only by an operator who accepts data loss.
      */
     private boolean mayCreateFiles(ShardMetadata current) {
         HostConfig config = host.getConfig();
-        return current.findInSyncCopy(config.nodeName()) == null
-                || current.isPrimary(config.nodeName(), config.incarnation());
+        InSyncCopy member = current.primaryNode() == null
+                ? current.findCandidate(config.nodeName())
+                : current.findInSyncCopy(config.nodeName());
+        return member == null || current.isPrimary(config.nodeName(), config.incarnation());
     }
 
     private void reportToController(ShardMetadata current) {
         HostConfig config = host.getConfig();
-        boolean usable = state instanceof Open open && open.copy().isPromotable(current);
-        boolean awaitingRemoval = current.findInSyncCopy(config.nodeName()) != null
+
+        boolean awaitingRemoval = current.findCandidate(config.nodeName()) != null
                 && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
-        boolean reported = reportedInSyncVersion == current.inSyncVersion() && reportedUsable == usable;
+        boolean recoverable = state instanceof Failed failed && !failed.corrupt();
         // The controller replaces an unusable copy of a new shard, which would not help against a failed disk.
-        boolean awaitingRestart = current.primaryTerm() == 0 && state instanceof Failed failed && !failed.corrupt();
-        if (reported
-                || awaitingRestart
+        boolean awaitingRestart = current.primaryTerm() == 0 && recoverable;
+        if (awaitingRestart
                 || ((isAbsent() || state instanceof Obsolete) && mayCreateFiles(current))
                 || (current.primaryNode() != null && !awaitingRemoval)) {
             return;
         }
-        reportedInSyncVersion = current.inSyncVersion();
-        reportedUsable = usable;
-        CopyStatus status = getStatus();
-        host.getPorts()
-                .controller()
-                .submitCopyReport(new CopyReport(
-                        shardId,
-                        config.nodeName(),
-                        config.incarnation(),
-                        current.inSyncVersion(),
-                        usable,
-                        status == null ? 0 : status.term(),
-                        status == null ? -1 : status.maxSeqNo(),
-                        status == null ? -1 : status.globalCheckpoint()));
+        if (state instanceof Open open) {
+            reporter.reportOpenCopy(current, open.copy());
+        } else {
+            CopyStatus status = getStatus();
+            reporter.reportUnusableCopy(current, recoverable, status == null ? 0 : status.term());
+        }
     }
 }

@@ -8,8 +8,11 @@ import io.seqstore.replication.copy.Role;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.replication.primary.ConflictRole;
 import io.seqstore.replication.primary.PrimaryRole;
+import io.seqstore.replication.replica.MergeRole;
 import io.seqstore.replication.replica.ReplicaRole;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,7 @@ final class OpenCopy {
 
     /** Returns whether these files are the ones that were admitted, so that they may be promoted. */
     boolean isPromotable(ShardMetadata shard) {
-        InSyncCopy member = shard.findInSyncCopy(context.getNodeName());
+        InSyncCopy member = shard.findCandidate(context.getNodeName());
         return log.getHistoryId() == shard.historyId()
                 && (member == null || creationIncarnation <= member.incarnation());
     }
@@ -76,7 +79,16 @@ final class OpenCopy {
             }
             followTerm(message.term());
         }
+        if (message.payload() instanceof ToReplica.TailRequest request) {
+            MergeRole.answerRequest(context, senderNode, request);
+            return;
+        }
         role.onMessage(senderNode, message);
+        String conflictNode = role instanceof PrimaryRole primary ? primary.findConflictNode() : null;
+        if (conflictNode != null) {
+            resetRole("history conflict");
+            role = new ConflictRole(context, conflictNode);
+        }
     }
 
     void flush() {
@@ -135,6 +147,12 @@ final class OpenCopy {
             role = new PrimaryRole(context, describePromotion(shard));
         } else {
             followTerm(shard.primaryTerm());
+        }
+        if (shard.isMergeTarget(context.getNodeName())
+                && shard.primaryTerm() == log.getTerm()
+                && !(role instanceof MergeRole)) {
+            resetRole("the shard has no primary");
+            role = new MergeRole(context);
         }
     }
 

@@ -57,7 +57,7 @@ final class LivenessCheck {
         node.cutPower();
         ShardId shardId = scheduler.drawElement(cluster.getShardIds());
         cluster.runUntil("a write succeeds without " + node.getName(), () -> {
-            if (!cluster.getChecker().hasSurvivingCopy(cluster.getShard(shardId))) {
+            if (!cluster.getChecker().hasSurvivingCopy(cluster.getShard(shardId)) || mustWaitFor(node, shardId)) {
                 return true;
             }
             repairShardWithoutPrimary(shardId);
@@ -71,6 +71,15 @@ final class LivenessCheck {
             return succeeded;
         });
         node.startProcess();
+    }
+
+    /** Returns whether {@code node} holds a candidate, and no other candidate's disk is proven to be current. */
+    private boolean mustWaitFor(SimulatedNode node, ShardId shardId) {
+        ShardMetadata shard = cluster.getShard(shardId);
+        return shard.findCandidate(node.getName()) != null
+                && shard.assignedCopies().stream()
+                        .noneMatch(copy -> !copy.nodeName().equals(node.getName())
+                                && cluster.getController().getMetadata().isCopyProven(shard, copy));
     }
 
     private void checkRequestsSucceed(ShardId shardId) {

@@ -91,6 +91,7 @@ final class CopyWriter implements Closeable {
                     old.creationIncarnation(),
                     historyId,
                     old.term(),
+                    0,
                     Math.max(old.maxSeqNo(), descriptor.checkpoint()),
                     descriptor.checkpoint(),
                     -1,

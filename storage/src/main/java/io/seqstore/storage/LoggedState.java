@@ -45,6 +45,7 @@ final class LoggedState {
     private TermRanges termRanges;
     private long historyId;
     private long term;
+    private long reconciledTerm;
     private long maxSeqNo;
     private long lastRecordEndPosition;
     private volatile long globalCheckpoint;
@@ -71,6 +72,7 @@ final class LoggedState {
         history.resetContent(manifest.files(), manifest.liveDocumentCount());
         historyId = state.historyId();
         term = state.term();
+        reconciledTerm = state.reconciledTerm();
         maxSeqNo = state.maxSeqNo();
         globalCheckpoint = state.globalCheckpoint();
         retentionFloor = state.retentionFloor();
@@ -82,7 +84,15 @@ final class LoggedState {
 
     synchronized CopyState getState() {
         return new CopyState(
-                copyId, creationIncarnation, historyId, term, maxSeqNo, globalCheckpoint, retentionFloor, termRanges);
+                copyId,
+                creationIncarnation,
+                historyId,
+                term,
+                reconciledTerm,
+                maxSeqNo,
+                globalCheckpoint,
+                retentionFloor,
+                termRanges);
     }
 
     synchronized List<Batch> getTailBatches() {
@@ -115,9 +125,10 @@ final class LoggedState {
         return appendValues(VOID_RECORD, fromSeqNo, toSeqNo);
     }
 
-    synchronized long appendState(long newTerm, long newHistoryId, long newRetentionFloor) {
+    synchronized long appendState(long newTerm, long newReconciledTerm, long newHistoryId, long newRetentionFloor) {
         applyState(newTerm, newHistoryId, newRetentionFloor);
-        return appendValues(STATE_RECORD, newTerm, newHistoryId, newRetentionFloor, globalCheckpoint);
+        reconciledTerm = newReconciledTerm;
+        return appendValues(STATE_RECORD, newTerm, newHistoryId, newRetentionFloor, globalCheckpoint, reconciledTerm);
     }
 
     synchronized void advanceGlobalCheckpoint(long checkpoint) {
@@ -141,6 +152,7 @@ final class LoggedState {
             case STATE_RECORD -> {
                 applyState(reader.readLong(), reader.readLong(), reader.readLong());
                 advanceGlobalCheckpoint(reader.readLong());
+                reconciledTerm = reader.hasRemaining() ? reader.readLong() : 0; // Release 0.1.0 wrote none.
             }
             default ->
                 throw new CorruptDataException("log record at position=" + endPosition + " has type=" + record.type());

@@ -32,16 +32,18 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
+                0,
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
                 TermRanges.readFrom(reader));
+        long walPosition = reader.readLong();
+        long liveDocumentCount = reader.readLong();
+        FileSet files = FileSet.readFrom(reader, directory);
+        List<Batch> tailBatches = reader.readList(Batch::readFrom);
+        long reconciledTerm = reader.hasRemaining() ? reader.readLong() : 0; // Version 1 ends before it.
         return new Manifest(
-                state,
-                reader.readLong(),
-                reader.readLong(),
-                FileSet.readFrom(reader, directory),
-                reader.readList(Batch::readFrom));
+                state.withReconciledTerm(reconciledTerm), walPosition, liveDocumentCount, files, tailBatches);
     }
 
     void writeFile(CopyDirectory directory) throws IOException {
@@ -54,7 +56,7 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
             state.termRanges().writeTo(writer.writeLong(state.retentionFloor()));
             writer.writeLong(walPosition).writeLong(liveDocumentCount);
             files.writeTo(writer);
-            writer.writeCollection(tailBatches, Batch::writeTo);
+            writer.writeCollection(tailBatches, Batch::writeTo).writeLong(state.reconciledTerm());
         });
     }
 }

@@ -131,9 +131,9 @@ public final class StoredCopy implements CopyStore {
     }
 
     @Override
-    public long appendState(long term, long historyId, long retentionFloor) {
+    public long appendState(long term, long reconciledTerm, long historyId, long retentionFloor) {
         guard.checkUsable();
-        return log.appendState(term, historyId, retentionFloor);
+        return log.appendState(term, reconciledTerm, historyId, retentionFloor);
     }
 
     @Override

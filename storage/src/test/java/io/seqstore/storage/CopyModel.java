@@ -93,7 +93,7 @@ final class CopyModel {
 
     long appendState(StoredCopy copy) {
         persistedCheckpoint = checkpoint;
-        return copy.appendState(term, copy.getState().historyId(), retentionFloor);
+        return copy.appendState(term, term, copy.getState().historyId(), retentionFloor);
     }
 
     /** Compares every stable read of {@code copy} with the model. */

@@ -68,7 +68,7 @@ class CopySalvageTest {
         List<Path> earlierFiles = test.findFiles(".wal");
         test.storage.context.wal.sealFile();
         StoredCopy otherCopy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
-        otherCopy.appendState(2, 1, -1);
+        otherCopy.appendState(2, 2, 1, -1);
         otherCopy.flush();
         for (Path path : test.findFiles(".wal")) {
             if (!earlierFiles.contains(path)) {

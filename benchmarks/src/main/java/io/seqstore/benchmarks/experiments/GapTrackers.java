@@ -1,7 +1,7 @@
 package io.seqstore.benchmarks.experiments;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.replication.port.ReplicationLimits;
-import io.seqstore.replication.range.RangeSet;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;

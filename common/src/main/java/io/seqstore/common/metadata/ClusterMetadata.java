@@ -192,12 +192,24 @@ public final class ClusterMetadata {
         return shard.primaryNode() != null && isCopyStarted(shard, shard.primaryNode());
     }
 
-    /** Returns whether the copy is in the in-sync set, has not failed, and was admitted on its node's present disk. */
+    /** Returns whether the copy is in sync or eligible, has not failed, and is not on a disk known to be old. */
     public boolean isCopyPromotable(ShardMetadata shard, AssignedCopy copy) {
-        InSyncCopy member = shard.findInSyncCopy(copy.nodeName());
+        return !copy.failed() && isDiskTrusted(shard, copy);
+    }
+
+    /** Returns whether the copy is in sync or eligible, and its node has not returned with an empty or detectably old disk. */
+    public boolean isDiskTrusted(ShardMetadata shard, AssignedCopy copy) {
+        InSyncCopy member = shard.findCandidate(copy.nodeName());
         return member != null
-                && !copy.failed()
                 && member.incarnation() >= getNode(copy.nodeName()).oldestTrustedIncarnation();
+    }
+
+    /** Returns whether the copy is promotable, and every start of its node since its admission had evidence of a current disk. */
+    public boolean isCopyProven(ShardMetadata shard, AssignedCopy copy) {
+        InSyncCopy member = shard.findCandidate(copy.nodeName());
+        return member != null
+                && isCopyPromotable(shard, copy)
+                && member.incarnation() >= getNode(copy.nodeName()).oldestProvenIncarnation();
     }
 
     /** Returns text such as {@code shard [logs][3]}, for messages. */

@@ -5,24 +5,36 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
 /**
- * The durable state of an assigned copy. A node sends one for every {@code inSyncVersion} at which either the shard has
- * no primary, or the copy is unusable while it is in sync and not marked failed.
+ * The durable state of an assigned copy. A node sends one for every {@code inSyncVersion}, and again after each change, while
+ * either the shard has no primary, or the copy is an unusable candidate that is not marked failed.
  *
  * @param incarnation the reporting node's present incarnation
  * @param inSyncVersion the report counts only while the shard has this version
- * @param usable false if the copy is missing, was recreated empty after term 0 and not admitted since, is corrupt, has
- *     failed, or belongs to another history
- * @param term the highest term that the copy has persisted
+ * @param reportNumber increases within an incarnation, so that a delayed report replaces no later one
+ * @param term the highest term that the copy has adopted
  */
 public record CopyReport(
         ShardId shardId,
         String nodeName,
         long incarnation,
         long inSyncVersion,
-        boolean usable,
+        long reportNumber,
+        Condition condition,
         long term,
-        long maxSeqNo,
-        long globalCheckpoint) {
+        CopyContent content) {
+    /** Whether the files can be promoted. */
+    public enum Condition {
+        USABLE,
+        /** The files may be intact, but cannot be used until the node restarts. */
+        FAILED,
+        /** The files are missing or corrupt, were recreated since the copy's admission, or belong to another history. */
+        LOST
+    }
+
+    public boolean usable() {
+        return condition == Condition.USABLE;
+    }
+
     public static CopyReport readFrom(WireReader reader) {
         return reader.readRecord(CopyReport::readFields);
     }
@@ -33,10 +45,10 @@ public record CopyReport(
                 reader.readString().intern(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readBoolean(),
                 reader.readVarLong(),
-                reader.readSignedVarLong(),
-                reader.readSignedVarLong());
+                reader.readEnum(Condition.values()),
+                reader.readVarLong(),
+                CopyContent.readFrom(reader));
     }
 
     public void writeTo(WireWriter writer) {
@@ -45,7 +57,7 @@ public record CopyReport(
 
     private void writeFields(WireWriter writer) {
         writer.writeShardId(shardId).writeString(nodeName).writeVarLong(incarnation);
-        writer.writeVarLong(inSyncVersion).writeBoolean(usable).writeVarLong(term);
-        writer.writeSignedVarLong(maxSeqNo).writeSignedVarLong(globalCheckpoint);
+        writer.writeVarLong(inSyncVersion).writeVarLong(reportNumber).writeEnum(condition);
+        content.writeTo(writer.writeVarLong(term));
     }
 }

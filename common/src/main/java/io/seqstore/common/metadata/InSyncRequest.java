@@ -7,20 +7,34 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A primary's compare-and-set of its in-sync set. The answer is the next metadata with a higher {@code inSyncVersion}.
+ * A primary's compare-and-set of its in-sync and eligible sets. The answer is the next metadata with a higher {@code inSyncVersion}.
  *
  * @param inSyncCopies the whole new set, including the requesting primary
  * @param successorNode if not null, the primary resigns. The controller promotes this member of the new set or, if it is
  *     unavailable, another one. If none is available, the term stays and only {@code inSyncVersion} changes.
+ * @param conflictNode if not null, the primary has stopped answering because the stable history of this node contradicts its own
  */
 public record InSyncRequest(
         ShardId shardId,
         long primaryTerm,
         long inSyncVersion,
         List<InSyncCopy> inSyncCopies,
-        @Nullable String successorNode) {
+        List<InSyncCopy> eligibleCopies,
+        @Nullable String successorNode,
+        @Nullable String conflictNode) {
     public InSyncRequest {
         inSyncCopies = List.copyOf(inSyncCopies);
+        eligibleCopies = List.copyOf(eligibleCopies);
+    }
+
+    /** Creates a request that leaves no eligible copy. */
+    public InSyncRequest(
+            ShardId shardId,
+            long primaryTerm,
+            long inSyncVersion,
+            List<InSyncCopy> inSyncCopies,
+            @Nullable String successorNode) {
+        this(shardId, primaryTerm, inSyncVersion, inSyncCopies, List.of(), successorNode, null);
     }
 
     public static InSyncRequest readFrom(WireReader reader) {
@@ -33,6 +47,8 @@ public record InSyncRequest(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readList(InSyncCopy::readFrom),
+                reader.readList(InSyncCopy::readFrom),
+                reader.readOptionalString(),
                 reader.readOptionalString());
     }
 
@@ -42,6 +58,7 @@ public record InSyncRequest(
 
     private void writeFields(WireWriter writer) {
         writer.writeShardId(shardId).writeVarLong(primaryTerm).writeVarLong(inSyncVersion);
-        writer.writeCollection(inSyncCopies, InSyncCopy::writeTo).writeOptionalString(successorNode);
+        writer.writeCollection(inSyncCopies, InSyncCopy::writeTo).writeCollection(eligibleCopies, InSyncCopy::writeTo);
+        writer.writeOptionalString(successorNode).writeOptionalString(conflictNode);
     }
 }

@@ -11,6 +11,8 @@ import io.seqstore.common.wire.WireWriter;
  * @param incarnation increases with every process start, and is never reused
  * @param oldestTrustedIncarnation the last incarnation that started with a new, empty or old disk. A copy admitted under
  *     an earlier incarnation is never promoted.
+ * @param oldestProvenIncarnation the last incarnation that started without evidence that its disk holds everything that
+ *     the previous one acknowledged. A copy admitted under an earlier incarnation is not promoted alone.
  * @param stateSinceMillis controller time at which {@code state} or {@code incarnation} last changed
  * @param draining an operator asked for all copies to be moved off this node
  * @param linksImpaired the node reaches the controllers, but its links to replication peers are slow or broken
@@ -19,6 +21,7 @@ public record NodeMetadata(
         NodeDescriptor descriptor,
         long incarnation,
         long oldestTrustedIncarnation,
+        long oldestProvenIncarnation,
         NodeState state,
         long stateSinceMillis,
         boolean draining,
@@ -57,6 +60,7 @@ public record NodeMetadata(
                 descriptor,
                 incarnation,
                 oldestTrustedIncarnation,
+                oldestProvenIncarnation,
                 newState,
                 nowMillis,
                 draining,
@@ -69,6 +73,7 @@ public record NodeMetadata(
                 descriptor,
                 incarnation,
                 oldestTrustedIncarnation,
+                oldestProvenIncarnation,
                 state,
                 stateSinceMillis,
                 newDraining,
@@ -81,6 +86,7 @@ public record NodeMetadata(
                 descriptor,
                 incarnation,
                 oldestTrustedIncarnation,
+                oldestProvenIncarnation,
                 state,
                 stateSinceMillis,
                 draining,
@@ -93,6 +99,7 @@ public record NodeMetadata(
                 descriptor,
                 incarnation,
                 oldestTrustedIncarnation,
+                oldestProvenIncarnation,
                 state,
                 stateSinceMillis,
                 draining,
@@ -108,6 +115,7 @@ public record NodeMetadata(
         NodeDescriptor descriptor = NodeDescriptor.readFrom(reader);
         long incarnation = reader.readVarLong();
         long oldestTrustedIncarnation = reader.readVarLong();
+        long oldestProvenIncarnation = reader.readVarLong();
         NodeState state = reader.readEnum(NodeState.values());
         long stateSinceMillis = reader.readVarLong();
         int flags = reader.readByte();
@@ -115,6 +123,7 @@ public record NodeMetadata(
                 descriptor,
                 incarnation,
                 oldestTrustedIncarnation,
+                oldestProvenIncarnation,
                 state,
                 stateSinceMillis,
                 (flags & DRAINING_FLAG) != 0,
@@ -128,7 +137,10 @@ public record NodeMetadata(
 
     private void writeFields(WireWriter writer) {
         descriptor.writeTo(writer);
-        writer.writeVarLong(incarnation).writeVarLong(oldestTrustedIncarnation).writeEnum(state);
+        writer.writeVarLong(incarnation)
+                .writeVarLong(oldestTrustedIncarnation)
+                .writeVarLong(oldestProvenIncarnation)
+                .writeEnum(state);
         writer.writeVarLong(stateSinceMillis)
                 .writeByte((draining ? DRAINING_FLAG : 0) | (linksImpaired ? LINKS_IMPAIRED_FLAG : 0))
                 .writeEnum(diskState);

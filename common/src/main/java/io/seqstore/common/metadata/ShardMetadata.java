@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     that its in-sync entry names; promoting a restarted copy updates that entry.
  * @param inSyncVersion incremented by every change of term, primary or in-sync set, by every committed {@link
  *     InSyncRequest}, and when a copy is marked failed or is unassigned
- * @param historyId 1 at creation; incremented by the forced promotion of a stale copy
+ * @param historyId 1 at creation; raised by the forced promotion of a stale copy
  * @param eligibleCopies copies that left the in-sync set and still hold every acknowledged write. While there is one,
  *     the primary stamps and acknowledges nothing, and its global checkpoint does not advance.
  * @param assignedCopies a superset of {@code inSyncCopies} and {@code eligibleCopies}
@@ -87,6 +87,11 @@ public record ShardMetadata(
 
     public boolean isPrimary(String nodeName, long incarnation) {
         return nodeName.equals(primaryNode) && isInSync(nodeName, incarnation);
+    }
+
+    /** Returns whether the node is to fetch the operations that only other candidates hold, and then be promoted. */
+    public boolean isMergeTarget(String nodeName) {
+        return primaryNode == null && nodeName.equals(handoffNode);
     }
 
     /** Starts the next term on {@code nodeName}, or leaves the shard without a primary if it is null. */
@@ -215,13 +220,13 @@ public record ShardMetadata(
                 conflictNode);
     }
 
-    public ShardMetadata withNextHistoryId() {
+    public ShardMetadata withHistoryId(long newHistoryId) {
         return new ShardMetadata(
                 shardId,
                 primaryTerm,
                 primaryNode,
                 inSyncVersion,
-                historyId + 1,
+                newHistoryId,
                 inSyncCopies,
                 eligibleCopies,
                 assignedCopies,

@@ -44,6 +44,9 @@ public sealed interface Command {
             case 13 -> new PromoteStaleCopy(reader.readShardId(), reader.readVarLong(), reader.readString());
             case 14 -> new AcceptMetadataLoss(reader.readLong());
             case 15 -> new SetLinksImpaired(reader.readString(), reader.readBoolean());
+            case 20 ->
+                new RecordFinalPosition(
+                        reader.readString(), reader.readVarLong(), reader.readString(), reader.readLong());
             default -> throw new CorruptDataException("unknown controller command tag=" + tag);
         };
     }
@@ -104,6 +107,21 @@ public sealed interface Command {
         }
     }
 
+    /**
+     * States that {@code incarnation} has stopped, and acknowledged nothing beyond {@code logPosition}. The process sends it at a
+     * shutdown. Otherwise its successor does, before it registers, if a record in memory has outlived the process.
+     */
+    record RecordFinalPosition(String nodeName, long incarnation, String diskId, long logPosition) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(20)
+                    .writeString(nodeName)
+                    .writeVarLong(incarnation)
+                    .writeString(diskId)
+                    .writeLong(logPosition);
+        }
+    }
+
     record ChangeInSyncSet(InSyncRequest request) implements Command {
         @Override
         public void writeTo(WireWriter writer) {
@@ -147,7 +165,7 @@ public sealed interface Command {
         }
     }
 
-    /** Deletes an absent node, so that its copies are rebuilt without further delay. */
+    /** Declares an absent node lost, so that no promotion waits for it and its copies are rebuilt without further delay. */
     record RemoveNode(String nodeName) implements Command {
         @Override
         public void writeTo(WireWriter writer) {

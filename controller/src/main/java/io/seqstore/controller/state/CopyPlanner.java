@@ -75,7 +75,7 @@ final class CopyPlanner {
         ShardMetadata updated = shard;
         for (AssignedCopy copy : shard.assignedCopies()) {
             boolean surplus = retained.size() == copyCount && copy.replacedCopyId() == 0 && !retained.contains(copy);
-            if (surplus && shard.findInSyncCopy(copy.nodeName()) == null) {
+            if (surplus && shard.findCandidate(copy.nodeName()) == null) {
                 updated = unassignCopy(updated, copy.nodeName());
             } else if (surplus != copy.retiring()) {
                 updated = updated.withAssignedCopy(copy.withRetiring(surplus));
@@ -153,7 +153,7 @@ final class CopyPlanner {
             copies.add(
                     shard.findInSyncCopy(copy.nodeName()) != null
                             ? copy.withSyncState(0, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
-                            : copy.withFailed(false)
+                            : copy.withFailed(copy.failed() && shard.findEligibleCopy(copy.nodeName()) != null)
                                     .withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites()));
         }
         return shard.withAssignedCopies(copies);

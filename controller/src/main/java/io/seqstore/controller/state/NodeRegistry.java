@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
-import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
@@ -17,15 +16,27 @@ import java.util.function.UnaryOperator;
 
 /** Assigns incarnations, and detects empty and old disks from the log positions that nodes have reported. */
 final class NodeRegistry {
-    /** {@code activeIncarnation} is the last one that is known to have recorded itself on the disk, or 0. */
-    record Registration(String nodeName, long processId, String diskId, long activeIncarnation, long logPosition) {
+    /**
+     * What the next registration of a node is compared with.
+     *
+     * @param activeIncarnation the last one that is known to have recorded itself on the disk, or 0
+     * @param positionFinal the latest incarnation acknowledged nothing beyond {@code logPosition}
+     */
+    record Registration(
+            String nodeName,
+            long processId,
+            String diskId,
+            long activeIncarnation,
+            long logPosition,
+            boolean positionFinal) {
         static Registration readFrom(WireReader reader) {
             return new Registration(
                     reader.readString(),
                     reader.readLong(),
                     reader.readString(),
                     reader.readVarLong(),
-                    reader.readLong());
+                    reader.readLong(),
+                    reader.readBoolean());
         }
 
         void writeTo(WireWriter writer) {
@@ -33,7 +44,8 @@ final class NodeRegistry {
                     .writeLong(processId)
                     .writeString(diskId)
                     .writeVarLong(activeIncarnation)
-                    .writeLong(logPosition);
+                    .writeLong(logPosition)
+                    .writeBoolean(positionFinal);
         }
     }
 
@@ -51,6 +63,7 @@ final class NodeRegistry {
         Registration previous = registrations.get(name);
         long incarnation = editor.getLastId(IdSequence.INCARNATION) + 1;
         long oldestTrustedIncarnation = incarnation;
+        long oldestProvenIncarnation = incarnation;
         if (node != null && previous != null) {
             if (previous.processId == command.processId()) {
                 return node.incarnation();
@@ -71,6 +84,7 @@ final class NodeRegistry {
                             >= Math.max(node.oldestTrustedIncarnation(), previous.activeIncarnation)
                     && command.logPosition() >= previous.logPosition) {
                 oldestTrustedIncarnation = node.oldestTrustedIncarnation();
+                oldestProvenIncarnation = previous.positionFinal ? node.oldestProvenIncarnation() : incarnation;
             }
             if (!command.descriptor().hasDataRole()
                     && !editor.getPlacement().getShardIds(name).isEmpty()) {
@@ -86,11 +100,13 @@ final class NodeRegistry {
                         command.processId(),
                         command.diskId(),
                         previous == null ? 0 : previous.activeIncarnation,
-                        command.logPosition()));
+                        command.logPosition(),
+                        false));
         editor.putNode(new NodeMetadata(
                 command.descriptor(),
                 incarnation,
                 oldestTrustedIncarnation,
+                oldestProvenIncarnation,
                 NodeState.LIVE,
                 nowMillis,
                 node != null && node.draining(),
@@ -129,6 +145,17 @@ final class NodeRegistry {
 
     /** Records that {@code incarnation} has sent a message, and that its log is durable through {@code logPosition}. */
     void recordActivity(String nodeName, long incarnation, long logPosition) {
+        recordPosition(nodeName, incarnation, logPosition, false);
+    }
+
+    void recordFinalPosition(Command.RecordFinalPosition command) {
+        Registration registration = registrations.get(command.nodeName());
+        if (registration != null && registration.diskId.equals(command.diskId())) {
+            recordPosition(command.nodeName(), command.incarnation(), command.logPosition(), true);
+        }
+    }
+
+    private void recordPosition(String nodeName, long incarnation, long logPosition, boolean positionFinal) {
         NodeMetadata node = editor.getMetadata().findNode(nodeName);
         if (node != null && node.incarnation() == incarnation) {
             registrations.computeIfPresent(
@@ -138,7 +165,8 @@ final class NodeRegistry {
                             previous.processId,
                             previous.diskId,
                             incarnation,
-                            Math.max(previous.logPosition, logPosition)));
+                            Math.max(previous.logPosition, logPosition),
+                            previous.positionFinal || positionFinal));
         }
     }
 
@@ -146,9 +174,8 @@ final class NodeRegistry {
         editor.putNode(update.apply(editor.getMetadata().getNode(nodeName)));
     }
 
-    void removeNode(String nodeName) {
-        ClusterMetadata metadata = editor.getMetadata();
-        NodeMetadata node = metadata.findNode(nodeName);
+    void removeNode(String nodeName, ShardController shards) {
+        NodeMetadata node = editor.getMetadata().findNode(nodeName);
         if (node == null) {
             return;
         }
@@ -156,17 +183,7 @@ final class NodeRegistry {
             throw StoreException.ofIllegalArgument(
                     "node [" + nodeName + "] is running: drain and stop it before removing it");
         }
-        List<ShardMetadata> shards = editor.getPlacement().getShardIds(nodeName).stream()
-                .map(metadata::getShard)
-                .toList();
-        for (ShardMetadata shard : shards) {
-            if (shard.findInSyncCopy(nodeName) != null
-                    || (shard.primaryTerm() > 0 && !metadata.hasStartedPrimary(shard))) {
-                throw StoreException.ofIllegalArgument(
-                        "node [" + nodeName + "] may hold the last copy of " + metadata.describeShard(shard.shardId()));
-            }
-        }
-        shards.forEach(shard -> editor.putShard(CopyPlanner.unassignCopy(shard, nodeName)));
+        shards.unassignLostNode(nodeName);
         registrations.remove(nodeName);
         editor.deleteNode(nodeName);
     }

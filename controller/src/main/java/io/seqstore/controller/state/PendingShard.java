@@ -4,8 +4,10 @@ import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Replicated state of a shard that waits for reports, a timeout or a node. It is not published to nodes. */
@@ -17,6 +19,7 @@ final class PendingShard {
     private long deadlineMillis = NEVER;
     private boolean waitingForNode;
     private boolean metadataLost;
+    private boolean copyUncompared;
 
     /** Notes that the shard may have had later terms and in-sync sets than the metadata shows. */
     void markMetadataLost() {
@@ -24,15 +27,31 @@ final class PendingShard {
         endWait();
     }
 
-    /** Returns whether {@link #markMetadataLost} was called since the last promotion. */
-    boolean clearMetadataLost() {
-        boolean wasLost = metadataLost;
+    boolean isMetadataLost() {
+        return metadataLost;
+    }
+
+    /** Notes that an operator has declared the node of an assigned copy lost. */
+    void markCopyUncompared() {
+        copyUncompared = metadataLost;
+    }
+
+    /** Returns whether, since the loss of metadata, a copy was unassigned that may have been the most advanced. */
+    boolean hasUncomparedCopy() {
+        return copyUncompared;
+    }
+
+    void clearMetadataLost() {
         metadataLost = false;
-        return wasLost;
+        copyUncompared = false;
     }
 
     void addReport(CopyReport report) {
-        reportsByNode.put(report.nodeName(), report);
+        reportsByNode.merge(
+                report.nodeName(),
+                report,
+                BinaryOperator.maxBy(
+                        Comparator.comparingLong(CopyReport::incarnation).thenComparingLong(CopyReport::reportNumber)));
     }
 
     /** Returns the report from the present incarnation of {@code node}. */
@@ -86,6 +105,7 @@ final class PendingShard {
         pending.deadlineMillis = reader.readLong();
         pending.waitingForNode = reader.readBoolean();
         pending.metadataLost = reader.readBoolean();
+        pending.copyUncompared = reader.readBoolean();
         reader.readList(CopyReport::readFrom).forEach(pending::addReport);
         return pending;
     }
@@ -94,7 +114,8 @@ final class PendingShard {
         writer.writeLong(waitStartMillis)
                 .writeLong(deadlineMillis)
                 .writeBoolean(waitingForNode)
-                .writeBoolean(metadataLost);
+                .writeBoolean(metadataLost)
+                .writeBoolean(copyUncompared);
         writer.writeCollection(reportsByNode.values(), CopyReport::writeTo);
     }
 }

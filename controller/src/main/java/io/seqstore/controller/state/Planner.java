@@ -120,7 +120,8 @@ public final class Planner {
                 nodes.updateNode(set.nodeName(), node -> node.withDiskState(set.diskState()));
             case Command.SetLinksImpaired set ->
                 nodes.updateNode(set.nodeName(), node -> node.withLinksImpaired(set.linksImpaired()));
-            case Command.RemoveNode remove -> nodes.removeNode(remove.nodeName());
+            case Command.RecordFinalPosition position -> nodes.recordFinalPosition(position);
+            case Command.RemoveNode remove -> nodes.removeNode(remove.nodeName(), shards);
             case Command.Transaction transaction -> transactions.executeTransaction(transaction, timeMillis);
             case Command.ChangeInSyncSet change -> {
                 change.request()

@@ -2,29 +2,34 @@ package io.seqstore.controller.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.CopyContent;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The promotion rules. It removes a copy from an in-sync set only after an operator has accepted data loss. */
 final class PrimarySelector {
-    /** How long the other copies may take to report after the first usable one. */
+    /** How long live nodes may take to report once a copy can be promoted. Safety does not depend on it. */
     static final long REPORT_TIMEOUT_MILLIS = 5_000;
 
     /** How long a primary may take to hand off before its successor is promoted regardless. */
     static final long HANDOFF_TIMEOUT_MILLIS = 2_000;
 
-    private static final Comparator<CopyReport> PROGRESS_ORDER = Comparator.comparingLong(CopyReport::term)
-            .thenComparingLong(CopyReport::maxSeqNo)
-            .thenComparingLong(CopyReport::globalCheckpoint);
+    private static final Comparator<CopyContent> PROGRESS_ORDER = Comparator.comparingLong(CopyContent::reconciledTerm)
+            .thenComparingLong(CopyContent::globalCheckpoint)
+            .thenComparingLong(CopyContent::maxSeqNo);
 
     private final MetadataEditor editor;
 
@@ -62,59 +67,159 @@ final class PrimarySelector {
     }
 
     private ShardMetadata replacePrimary(ShardMetadata shard, PendingShard pending, long nowMillis) {
+        if (shard.conflictNode() != null) {
+            return shard;
+        }
+        if (pending.isMetadataLost()) {
+            return promoteAfterMetadataLoss(shard, pending);
+        }
+        if (shard.primaryTerm() == 0) {
+            return startFirstTerm(shard, pending, nowMillis);
+        }
         Optional<String> notRestarted = streamStartedReplicas(shard).min(createPreferenceOrder(shard));
         if (notRestarted.isPresent()) {
             return shard.withPrimary(notRestarted.get());
         }
-        List<NodeMetadata> candidates = shard.assignedCopies().stream()
-                .filter(copy -> shard.primaryTerm() == 0 || editor.getMetadata().isCopyPromotable(shard, copy))
-                .map(copy -> editor.getMetadata().getNode(copy.nodeName()))
-                .toList();
         if (shard.primaryNode() == null) {
-            return promoteReportedCopy(shard, candidates, pending, nowMillis);
+            return promoteReportedCopy(shard, pending, nowMillis);
         }
         // A primary that is cut off only from the controller keeps serving, so it stays until there is an alternative.
-        boolean mayBeServing = candidates.stream().anyMatch(node -> shard.isPrimary(node.name(), node.incarnation()));
-        return mayBeServing && candidates.stream().noneMatch(NodeMetadata::isLive) ? shard : shard.withPrimary(null);
-    }
-
-    private ShardMetadata promoteReportedCopy(
-            ShardMetadata shard, List<NodeMetadata> candidates, PendingShard pending, long nowMillis) {
-        List<CopyReport> reports = candidates.stream()
-                .filter(NodeMetadata::isLive)
-                .map(pending::findReport)
-                .filter(Objects::nonNull)
+        List<NodeMetadata> nodes = filterCopies(shard, copy -> isPromotable(shard, copy)).stream()
+                .map(this::getNode)
                 .toList();
-        long expectedCount = candidates.stream()
-                .filter(node -> shard.primaryTerm() > 0 || node.isLive())
-                .count();
-        if (reports.isEmpty()
-                || (reports.size() < expectedCount && !pending.hasWaited(REPORT_TIMEOUT_MILLIS, nowMillis))) {
-            return shard;
-        }
-        CopyReport best = Collections.min(
-                reports, PROGRESS_ORDER.reversed().thenComparing(CopyReport::nodeName, createPreferenceOrder(shard)));
-        Stream<InSyncCopy> inSyncCopies = shard.primaryTerm() == 0
-                ? reports.stream().map(report -> createInSyncCopy(shard, report.nodeName(), report.incarnation()))
-                : shard.inSyncCopies().stream()
-                        .map(copy -> copy.nodeName().equals(best.nodeName())
-                                ? new InSyncCopy(copy.copyId(), copy.nodeName(), best.incarnation())
-                                : copy);
-        ShardMetadata updated = shard.withInSyncCopies(inSyncCopies.toList());
-        if (pending.clearMetadataLost()) {
-            updated = skipLostTerms(updated);
-            if (reports.size() < shard.assignedCopies().size()) {
-                // A copy that was not compared may be ahead, so this is the forced promotion of a stale copy.
-                updated = updated.withInSyncCopies(
-                                List.of(createInSyncCopy(shard, best.nodeName(), best.incarnation())))
-                        .withNextHistoryId();
-            }
-        }
-        return updated.withPrimary(best.nodeName());
+        boolean mayBeServing = nodes.stream().anyMatch(node -> shard.isPrimary(node.name(), node.incarnation()));
+        return mayBeServing && nodes.stream().noneMatch(NodeMetadata::isLive) ? shard : shard.withPrimary(null);
     }
 
-    static ShardMetadata skipLostTerms(ShardMetadata shard) {
-        return shard.withPrimaryTerm(shard.primaryTerm() + Command.AcceptMetadataLoss.SKIPPED_COUNT);
+    private ShardMetadata startFirstTerm(ShardMetadata shard, PendingShard pending, long nowMillis) {
+        List<CopyReport> reports = filterLive(listUsableReports(shard.assignedCopies(), pending));
+        return reports.isEmpty() || awaitsLiveNode(shard.assignedCopies(), pending, nowMillis)
+                ? shard
+                : promoteAmong(shard, reports);
+    }
+
+    /** A copy with a proven disk needs no other. Without one, any candidate may be the only one with a current disk. */
+    private ShardMetadata promoteReportedCopy(ShardMetadata shard, PendingShard pending, long nowMillis) {
+        ClusterMetadata metadata = editor.getMetadata();
+        List<AssignedCopy> promotableCopies = filterCopies(shard, copy -> isPromotable(shard, copy));
+        List<CopyReport> provenReports =
+                filterLive(listUsableReports(filterCopies(shard, copy -> metadata.isCopyProven(shard, copy)), pending));
+        if (!provenReports.isEmpty()) {
+            return awaitsLiveNode(promotableCopies, pending, nowMillis) ? shard : promoteAmong(shard, provenReports);
+        }
+        if (!haveAllReported(filterCopies(shard, copy -> metadata.isDiskTrusted(shard, copy)), pending)) {
+            return shard.withHandoffNode(null);
+        }
+        List<CopyReport> reports = listUsableReports(promotableCopies, pending);
+        List<CopyReport> completeReports = findCompleteReports(reports);
+        return completeReports.isEmpty() ? requestMerge(shard, reports) : promoteAmong(shard, completeReports);
+    }
+
+    /** The lost changes may have admitted any assigned copy and removed any other, so neither set is evidence. */
+    private ShardMetadata promoteAfterMetadataLoss(ShardMetadata shard, PendingShard pending) {
+        boolean wasNew =
+                shard.inSyncCopies().isEmpty() && shard.eligibleCopies().isEmpty();
+        List<CopyReport> candidateReports =
+                listUsableReports(filterCopies(shard, copy -> wasNew || isPromotable(shard, copy)), pending);
+        if (candidateReports.isEmpty() || !haveAllReported(shard.assignedCopies(), pending)) {
+            return shard.withHandoffNode(null);
+        }
+        List<CopyReport> reports = listUsableReports(shard.assignedCopies(), pending).stream()
+                .filter(report ->
+                        candidateReports.contains(report) || report.content().reconciledTerm() > 0)
+                .toList();
+        List<CopyReport> completeReports = findCompleteReports(reports);
+        if (completeReports.isEmpty()) {
+            return requestMerge(shard, reports);
+        }
+        ShardMetadata cleared = shard.withCandidates(List.of(), List.of());
+        if (pending.hasUncomparedCopy()
+                || candidateReports.size() < shard.assignedCopies().size()) {
+            // The most advanced copy may be gone, so this is the forced promotion of a stale copy.
+            cleared = startNextHistory(cleared, pending);
+            completeReports = List.of(selectBestReport(shard, completeReports));
+        }
+        pending.clearMetadataLost();
+        return promoteAmong(cleared, completeReports);
+    }
+
+    /** After a loss of metadata, it skips the ids that a lost forced promotion can have used. */
+    static ShardMetadata startNextHistory(ShardMetadata shard, PendingShard pending) {
+        return shard.withHistoryId(
+                shard.historyId() + (pending.isMetadataLost() ? Command.AcceptMetadataLoss.SKIPPED_COUNT : 1));
+    }
+
+    /** Puts every copy of {@code reports}, each known to be complete, in sync in its present incarnation, and promotes one. */
+    private ShardMetadata promoteAmong(ShardMetadata shard, List<CopyReport> reports) {
+        List<InSyncCopy> inSyncCopies = new ArrayList<>(shard.inSyncCopies());
+        List<InSyncCopy> eligibleCopies = new ArrayList<>(shard.eligibleCopies());
+        for (CopyReport report : reports) {
+            inSyncCopies.remove(shard.findInSyncCopy(report.nodeName()));
+            eligibleCopies.remove(shard.findEligibleCopy(report.nodeName()));
+            inSyncCopies.add(createInSyncCopy(shard, report.nodeName(), report.incarnation()));
+        }
+        return shard.withCandidates(inSyncCopies, eligibleCopies)
+                .withPrimary(selectBestReport(shard, reports).nodeName());
+    }
+
+    /** The copy with the highest checkpoint lacks only unstable operations, which it can fetch. */
+    private ShardMetadata requestMerge(ShardMetadata shard, List<CopyReport> reports) {
+        return shard.withHandoffNode(
+                reports.isEmpty() ? null : selectBestReport(shard, reports).nodeName());
+    }
+
+    private CopyReport selectBestReport(ShardMetadata shard, List<CopyReport> reports) {
+        return Collections.min(
+                reports,
+                Comparator.comparing(CopyReport::content, PROGRESS_ORDER.reversed())
+                        .thenComparing(CopyReport::nodeName, createPreferenceOrder(shard)));
+    }
+
+    private List<CopyReport> findCompleteReports(List<CopyReport> reports) {
+        return filterLive(reports).stream()
+                .filter(report ->
+                        reports.stream().allMatch(other -> report.content().covers(other.content())))
+                .toList();
+    }
+
+    /** A copy whose disk failed may be intact, so it counts only after its node has restarted. */
+    private boolean haveAllReported(List<AssignedCopy> copies, PendingShard pending) {
+        return copies.stream()
+                .map(copy -> pending.findReport(getNode(copy)))
+                .allMatch(report -> report != null && report.condition() != CopyReport.Condition.FAILED);
+    }
+
+    /** Returns whether to wait, for a bounded time, so that more copies start in sync and the primaries are balanced. */
+    private boolean awaitsLiveNode(List<AssignedCopy> copies, PendingShard pending, long nowMillis) {
+        return copies.stream().map(this::getNode).anyMatch(node -> node.isLive() && pending.findReport(node) == null)
+                && !pending.hasWaited(REPORT_TIMEOUT_MILLIS, nowMillis);
+    }
+
+    private List<CopyReport> listUsableReports(List<AssignedCopy> copies, PendingShard pending) {
+        return copies.stream()
+                .map(copy -> pending.findReport(getNode(copy)))
+                .filter(Objects::nonNull)
+                .filter(CopyReport::usable)
+                .toList();
+    }
+
+    private List<CopyReport> filterLive(List<CopyReport> reports) {
+        return reports.stream()
+                .filter(report ->
+                        editor.getMetadata().getNode(report.nodeName()).isLive())
+                .toList();
+    }
+
+    private boolean isPromotable(ShardMetadata shard, AssignedCopy copy) {
+        return editor.getMetadata().isCopyPromotable(shard, copy);
+    }
+
+    private NodeMetadata getNode(AssignedCopy copy) {
+        return editor.getMetadata().getNode(copy.nodeName());
+    }
+
+    private static List<AssignedCopy> filterCopies(ShardMetadata shard, Predicate<AssignedCopy> predicate) {
+        return shard.assignedCopies().stream().filter(predicate).toList();
     }
 
     static InSyncCopy createInSyncCopy(ShardMetadata shard, String nodeName, long incarnation) {

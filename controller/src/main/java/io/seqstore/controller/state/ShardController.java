@@ -40,9 +40,19 @@ final class ShardController {
                 || shard.inSyncVersion() != request.inSyncVersion()) {
             return;
         }
-        ShardMetadata updated = shard.withInSyncCopies(request.inSyncCopies().stream()
-                .filter(copy -> shard.findAssignedCopy(copy.nodeName()) != null)
-                .toList());
+        if (request.conflictNode() != null) {
+            editor.putShard(shard.withPrimary(null).withConflictNode(request.conflictNode()));
+            return;
+        }
+        ShardMetadata updated = shard.withCandidates(
+                filterAssigned(shard, request.inSyncCopies()), filterAssigned(shard, request.eligibleCopies()));
+        for (InSyncCopy member : updated.inSyncCopies()) {
+            if (shard.findInSyncCopy(member.nodeName()) == null) {
+                // An eligible copy that had failed has been rebuilt.
+                updated = updated.withAssignedCopy(requireNonNull(shard.findAssignedCopy(member.nodeName()))
+                        .withFailed(false));
+            }
+        }
         String successor = request.successorNode() == null
                 ? null
                 : primarySelector.selectSuccessor(updated, request.successorNode());
@@ -64,14 +74,15 @@ final class ShardController {
         if (copy == null || editor.getMetadata().getNode(copy.nodeName()).incarnation() != report.incarnation()) {
             return;
         }
-        if (report.usable() && shard.primaryNode() == null) {
+        if (shard.primaryNode() == null) {
             getPendingShard(shard.shardId()).addReport(report);
             reportedShards.add(shard.shardId());
-        } else if (!report.usable() && shard.primaryTerm() == 0 && report.term() == 0) {
+        }
+        if (!report.usable() && shard.primaryTerm() == 0 && report.term() == 0) {
             // The copy holds nothing, and there is no primary to rebuild it. The planner assigns a new one.
             editor.putShard(CopyPlanner.unassignCopy(shard, copy.nodeName()));
             getPendingShard(shard.shardId()).endWait();
-        } else if (!report.usable() && !copy.failed() && shard.findInSyncCopy(copy.nodeName()) != null) {
+        } else if (!report.usable() && !copy.failed() && shard.findCandidate(copy.nodeName()) != null) {
             editor.putShard(shard.withInSyncCopies(shard.inSyncCopies()).withAssignedCopy(copy.withFailed(true)));
         }
     }
@@ -103,38 +114,66 @@ final class ShardController {
     void promoteStaleCopy(Command.PromoteStaleCopy command) {
         ClusterMetadata metadata = editor.getMetadata();
         ShardMetadata shard = metadata.getShard(command.shardId());
-        if (shard.historyId() == command.historyId() + 1 && command.nodeName().equals(shard.primaryNode())) {
+        if (shard.historyId() > command.historyId() && command.nodeName().equals(shard.primaryNode())) {
             return;
         }
         requireCondition(
                 shard.historyId() == command.historyId(), shard, "no longer has historyId=" + command.historyId());
         for (AssignedCopy copy : shard.assignedCopies()) {
             requireCondition(
-                    !(metadata.isCopyPromotable(shard, copy)
-                            && metadata.getNode(copy.nodeName()).isReachable()),
+                    shard.conflictNode() != null
+                            || !metadata.isCopyPromotable(shard, copy)
+                            || !metadata.getNode(copy.nodeName()).isReachable(),
                     shard,
-                    "has an in-sync copy on the running node [" + copy.nodeName() + "]");
+                    "has an in-sync or eligible copy on the running node [" + copy.nodeName() + "]");
         }
         NodeMetadata node = getLiveDataNode(command.nodeName());
         AssignedCopy copy = shard.findAssignedCopy(node.name());
         ShardMetadata updated = copy == null
                 ? copyPlanner.assignCopy(shard, node.name(), 0)
                 : shard.withAssignedCopy(AssignedCopy.of(copy.copyId(), node.name()));
-        if (getPendingShard(shard.shardId()).clearMetadataLost()) {
-            updated = PrimarySelector.skipLostTerms(updated);
-        }
+        PendingShard pending = getPendingShard(shard.shardId());
+        updated = PrimarySelector.startNextHistory(updated, pending);
+        pending.clearMetadataLost();
+        pending.endWait();
         InSyncCopy primary = PrimarySelector.createInSyncCopy(updated, node.name(), node.incarnation());
-        editor.putShard(
-                updated.withInSyncCopies(List.of(primary)).withNextHistoryId().withPrimary(node.name()));
+        editor.putShard(updated.withCandidates(List.of(primary), List.of())
+                .withConflictNode(null)
+                .withPrimary(node.name()));
     }
 
     /** After a loss of metadata, only the copies' reports show which of them is the most advanced. */
     void revokeAllPrimaries() {
         for (ShardMetadata shard : editor.getMetadata().getShards()) {
+            if (shard.assignedCopies().isEmpty()) {
+                continue;
+            }
             getPendingShard(shard.shardId()).markMetadataLost();
             // A running copy reports only once per inSyncVersion, which it may have done for a lost one.
             editor.putShard(shard.withInSyncVersion(shard.inSyncVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT)
+                    .withPrimaryTerm(shard.primaryTerm() + Command.AcceptMetadataLoss.SKIPPED_COUNT)
                     .withPrimary(null));
+        }
+    }
+
+    /** Unassigns the copies of a node that an operator has declared lost, unless one may be the last of its shard. */
+    void unassignLostNode(String nodeName) {
+        ClusterMetadata metadata = editor.getMetadata();
+        List<ShardMetadata> shards = editor.getPlacement().getShardIds(nodeName).stream()
+                .map(metadata::getShard)
+                .toList();
+        for (ShardMetadata shard : shards) {
+            if (!canDoWithout(shard, nodeName)) {
+                throw StoreException.ofIllegalArgument(
+                        "node [" + nodeName + "] may hold the last copy of " + metadata.describeShard(shard.shardId()));
+            }
+        }
+        for (ShardMetadata shard : shards) {
+            getPendingShard(shard.shardId()).markCopyUncompared();
+            ShardMetadata unassigned = CopyPlanner.unassignCopy(shard, nodeName);
+            editor.putShard(unassigned.withCandidates(
+                    filterAssigned(unassigned, shard.inSyncCopies()),
+                    filterAssigned(unassigned, shard.eligibleCopies())));
         }
     }
 
@@ -174,6 +213,25 @@ final class ShardController {
 
     PendingShard getPendingShard(ShardId shardId) {
         return pendingShards.computeIfAbsent(shardId, ignored -> new PendingShard());
+    }
+
+    /** A primary removes an in-sync copy itself. Without a primary, another candidate must be running. */
+    private boolean canDoWithout(ShardMetadata shard, String nodeName) {
+        ClusterMetadata metadata = editor.getMetadata();
+        if (shard.primaryTerm() == 0 || metadata.hasStartedPrimary(shard)) {
+            return shard.findInSyncCopy(nodeName) == null;
+        }
+        return shard.primaryNode() == null
+                && shard.conflictNode() == null
+                && shard.assignedCopies().stream()
+                        .anyMatch(copy -> metadata.isCopyPromotable(shard, copy)
+                                && metadata.getNode(copy.nodeName()).isLive());
+    }
+
+    private static List<InSyncCopy> filterAssigned(ShardMetadata shard, List<InSyncCopy> copies) {
+        return copies.stream()
+                .filter(copy -> shard.findAssignedCopy(copy.nodeName()) != null)
+                .toList();
     }
 
     private AssignedCopy getStartedCopy(ShardMetadata shard, String nodeName) {

@@ -85,17 +85,6 @@ class ControllerStateMachineTest {
     }
 
     @Test
-    void onlyReturningCopyIsPromotedAfterABoundedWaitDespiteAClockJump() {
-        cluster.setNodeState(NodeState.ABSENT, holders);
-        cluster.restartNode(replicas.getLast(), "disk", 0);
-        reportCopy(replicas.getLast(), true, 10);
-        cluster.advanceTime(-500_000);
-        assertThat(getShard().primaryNode()).isNull();
-        cluster.advanceTime(PrimarySelector.REPORT_TIMEOUT_MILLIS);
-        assertThat(getShard().primaryNode()).isEqualTo(replicas.getLast());
-    }
-
-    @Test
     void oldAndErasedDisksAreNeverCandidatesEvenAfterAnotherRestart() {
         cluster.applyCommand(new Command.RecordLogPosition(
                 primary, cluster.getMetadata().getNode(primary).incarnation(), 500));
@@ -129,9 +118,9 @@ class ControllerStateMachineTest {
     void diskFromBeforeAPromotionIsOldWithoutAnyRecordedPosition() {
         long first = cluster.getMetadata().getNode(primary).incarnation();
         cluster.setNodeState(NodeState.ABSENT, holders);
+        cluster.recordFinalPosition(primary, 0);
         long promoted = registerPrimaryFromDisk(first).incarnation();
         reportCopy(primary, true, 5);
-        cluster.advanceTime(PrimarySelector.REPORT_TIMEOUT_MILLIS);
         assertThat(getShard().isPrimary(primary, promoted)).isTrue();
         assertThat(registerPrimaryFromDisk(first).oldestTrustedIncarnation()).isGreaterThan(promoted);
     }
@@ -148,7 +137,7 @@ class ControllerStateMachineTest {
         cluster.restartNode(primary, "new-disk", 0);
         reportCopy(primary, true, 5);
         assertThat(getShard().primaryNode()).isEqualTo(primary);
-        assertThat(getShard().historyId()).isEqualTo(2);
+        assertThat(getShard().historyId()).isEqualTo(1 + Command.AcceptMetadataLoss.SKIPPED_COUNT);
     }
 
     private NodeMetadata registerPrimaryFromDisk(long diskIncarnation) {
@@ -165,6 +154,7 @@ class ControllerStateMachineTest {
         assertThat(getShard().primaryNode()).isEqualTo(replicas.getLast());
         reportCopy(replicas.getLast(), false, -1);
         assertThat(getShard().primaryNode()).isNull();
+        replicas.forEach(name -> reportCopy(name, false, -1));
         cluster.restartNode(primary, "disk", 0);
         reportCopy(primary, true, 5);
         assertThat(getShard().primaryNode()).isEqualTo(primary);

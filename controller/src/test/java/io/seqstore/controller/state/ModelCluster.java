@@ -3,9 +3,11 @@ package io.seqstore.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.CopyContent;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
@@ -129,6 +131,11 @@ final class ModelCluster {
         applyCommand(createRegistration(name, getMetadata().getNode(name).rack(), diskId, logPosition));
     }
 
+    void recordFinalPosition(String name, long logPosition) {
+        applyCommand(new Command.RecordFinalPosition(
+                name, getMetadata().getNode(name).incarnation(), "disk", logPosition));
+    }
+
     void setNodeState(NodeState state, List<String> names) {
         applyCommands(names.stream()
                 .map(name -> new Command.SetNodeState(
@@ -142,10 +149,10 @@ final class ModelCluster {
                 nodeName,
                 getMetadata().getNode(nodeName).incarnation(),
                 shard.inSyncVersion(),
-                usable,
+                maxSeqNo + 1,
+                usable ? CopyReport.Condition.USABLE : CopyReport.Condition.LOST,
                 shard.primaryTerm(),
-                maxSeqNo,
-                -1));
+                new CopyContent(shard.primaryTerm(), maxSeqNo, -1, RangeSet.of(0, maxSeqNo))));
     }
 
     /** Lets the nodes respond until none has anything left to request. */
@@ -194,7 +201,8 @@ final class ModelCluster {
                         metadata.getNode(copy.nodeName()).incarnation()))
                 .toList();
         boolean unchanged = shard.handoffNode() == null
-                && (members.equals(shard.inSyncCopies()) || !members.contains(shard.findPrimary()));
+                && (Set.copyOf(members).equals(Set.copyOf(shard.inSyncCopies()))
+                        || !members.contains(shard.findPrimary()));
         return unchanged || !metadata.hasStartedPrimary(shard)
                 ? Stream.empty()
                 : Stream.of(new Command.ChangeInSyncSet(new InSyncRequest(

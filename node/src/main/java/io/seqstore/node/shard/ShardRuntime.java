@@ -11,6 +11,8 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
+import io.seqstore.controller.ControllerSettings;
+import io.seqstore.controller.state.Command;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.Clock;
@@ -37,15 +39,24 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the replication state machines of this node on its event loops, its storage and its controller client. */
 public final class ShardRuntime implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRuntime.class);
     private static final long MONITOR_INTERVAL_MILLIS = 250;
     private static final long STOP_TIMEOUT_SECONDS = 10;
+
+    /** The last nodes of a cluster stop without a controller quorum. */
+    private static final long FINAL_POSITION_TIMEOUT_MILLIS = 1_000;
+
+    private static final long FINAL_POSITION_RETRY_MILLIS = 100;
 
     private final Peers peers;
     private final ControllerClient controller;
     private final NodeStorage storage;
+    private final LogPositionRecord positionRecord;
     private final StorageThreads storageThreads;
     private final PressureMonitor pressure;
     private final ShardLoops loops;
@@ -55,6 +66,7 @@ public final class ShardRuntime implements Closeable {
     private final ScheduledExecutorService fileExecutor;
 
     private volatile LongConsumer syncListener = durationNanos -> {};
+    private volatile long startedIncarnation;
 
     /** Recovers the storage. No copy opens before {@link #startHosts}. */
     public ShardRuntime(Settings settings, Peers peers, ControllerClient controller) throws IOException {
@@ -66,9 +78,16 @@ public final class ShardRuntime implements Closeable {
         copies = new LocalCopies(peers.getLocalNodeName(), loops);
         FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, pressure);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
+        positionRecord = new LogPositionRecord(
+                settings.get(ControllerSettings.PATH_RUNTIME),
+                peers.getLocalNodeName(),
+                settings.get(NodeSettings.PATH_DATA));
         storageThreads = StorageThreads.start(
                 storage,
-                position -> loops.notifyHosts(host -> host.onLogDurable(position)),
+                position -> {
+                    positionRecord.updatePosition(position);
+                    loops.notifyHosts(host -> host.onLogDurable(position));
+                },
                 failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),
                 (shardId, failure) -> loops.getLoop(shardId).notifyHost(host -> host.failCopy(shardId, failure)));
         DiskWaitEstimator diskWaitEstimator = DiskWaitEstimator.createForThisProcess();
@@ -93,6 +112,20 @@ public final class ShardRuntime implements Closeable {
         });
     }
 
+    /** Tells the controllers where the log of the previous process ended, if that is known. It must precede the registration. */
+    public CompletableFuture<?> reportPreviousProcess() {
+        Command command = positionRecord.readFinalPosition();
+        return command == null ? CompletableFuture.completedFuture(null) : commitWithRetries(command);
+    }
+
+    private CompletableFuture<ClusterMetadata> commitWithRetries(Command command) {
+        Executor retryExecutor =
+                CompletableFuture.delayedExecutor(FINAL_POSITION_RETRY_MILLIS, TimeUnit.MILLISECONDS, fileExecutor);
+        return controller
+                .executeCommand(command)
+                .exceptionallyComposeAsync(_ -> commitWithRetries(command), retryExecutor);
+    }
+
     /** Opens the assigned copies, once the controller has registered this process as {@code incarnation}. */
     public CompletableFuture<Void> startHosts(long incarnation) {
         return CompletableFuture.runAsync(this::deleteUnassignedCorruptCopies, fileExecutor)
@@ -114,6 +147,8 @@ public final class ShardRuntime implements Closeable {
     }
 
     private void createHosts(long incarnation) {
+        positionRecord.beginIncarnation(incarnation, storage.getDiskId(), storage.getDurablePosition());
+        startedIncarnation = incarnation;
         List<ShardLoop> allLoops = loops.getLoops();
         ReplicationLimits limits =
                 ReplicationLimits.ofDefaults(Runtime.getRuntime().maxMemory(), allLoops.size());
@@ -128,7 +163,7 @@ public final class ShardRuntime implements Closeable {
                     storage,
                     new FileTaskExecutor(fileExecutor, loop),
                     loop.getOutbox(),
-                    new ControllerAdapter(controller),
+                    new ControllerAdapter(controller, loop),
                     new SystemClock(),
                     new DocumentUpdater(),
                     copies.createCopyListener());
@@ -182,7 +217,30 @@ public final class ShardRuntime implements Closeable {
         // An interrupt would close the file channels that the tasks share with the storage.
         fileExecutor.close();
         storageThreads.close();
+        CompletableFuture<?> finalPositionCommit = commitFinalPosition();
         storage.close();
+        finalPositionCommit.join();
+    }
+
+    /** With this position, the copies are promoted without the others after a reboot too. No shard learns of a later one. */
+    private CompletableFuture<?> commitFinalPosition() {
+        if (startedIncarnation == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return controller
+                .executeCommand(new Command.RecordFinalPosition(
+                        peers.getLocalNodeName(),
+                        startedIncarnation,
+                        Long.toHexString(storage.getDiskId()),
+                        storage.getDurablePosition()))
+                .orTimeout(FINAL_POSITION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        LOG.info(
+                                "no controller quorum recorded the shutdown, so after a reboot this node's copies wait for the others");
+                    }
+                    return null;
+                });
     }
 
     private Map<ShardId, Long> collectWriteCounters() {
@@ -217,7 +275,7 @@ public final class ShardRuntime implements Closeable {
         }
     }
 
-    private record ControllerAdapter(ControllerClient client) implements ControllerPort {
+    private record ControllerAdapter(ControllerClient client, ShardLoop loop) implements ControllerPort {
         @Override
         public void submitInSyncRequest(InSyncRequest request) {
             client.submitInSyncRequest(request);
@@ -226,6 +284,11 @@ public final class ShardRuntime implements Closeable {
         @Override
         public void submitCopyReport(CopyReport report) {
             client.submitCopyReport(report);
+        }
+
+        @Override
+        public void fetchLatestMetadata(Consumer<ClusterMetadata> callback) {
+            client.fetchLatestMetadata().thenAccept(metadata -> loop.notifyHost(host -> callback.accept(metadata)));
         }
     }
 

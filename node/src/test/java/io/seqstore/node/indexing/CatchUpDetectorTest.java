@@ -39,6 +39,6 @@ class CatchUpDetectorTest {
     private static NodeMetadata createNode(String name, String hostId) {
         Endpoint endpoint = new Endpoint(hostId, 9300);
         NodeDescriptor descriptor = new NodeDescriptor(name, "rack", hostId, endpoint, endpoint, false, true);
-        return new NodeMetadata(descriptor, 1, 1, NodeState.LIVE, 0, false, DiskState.NORMAL, false);
+        return new NodeMetadata(descriptor, 1, 1, 1, NodeState.LIVE, 0, false, DiskState.NORMAL, false);
     }
 }

@@ -54,8 +54,12 @@ public final class CopyContext {
         return shard.isInSync(getNodeName(), getIncarnation());
     }
 
-    public boolean hasMinInSyncCopies() {
-        return shard.inSyncCopies().size() >= getMinInSyncCopies();
+    public boolean permitsWrites() {
+        return shard.permitsWrites(getMinInSyncCopies());
+    }
+
+    public boolean hasEligibleCopies() {
+        return !shard.eligibleCopies().isEmpty();
     }
 
     public int getMinInSyncCopies() {
@@ -66,7 +70,7 @@ public final class CopyContext {
         if (isInSync() || host.getReplayTracker().hasFinished(getShardId())) {
             return 0;
         }
-        return hasMinInSyncCopies() ? 1 : URGENT_CATCH_UP_WEIGHT;
+        return permitsWrites() ? 1 : URGENT_CATCH_UP_WEIGHT;
     }
 
     public HostContext getHost() {

@@ -6,4 +6,7 @@ import io.seqstore.replication.port.BackgroundExecutor;
 public interface CopyExecutor extends BackgroundExecutor {
     /** Returns whether the callback of some task has yet to run. */
     boolean hasRunningTasks();
+
+    /** Runs {@code action} at once if the copy is still open, and schedules a flush. */
+    void runAndFlush(Runnable action);
 }

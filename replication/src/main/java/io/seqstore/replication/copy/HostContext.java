@@ -30,7 +30,7 @@ public final class HostContext {
     private long linkResignationMillis = -LINK_RESIGNATION_INTERVAL_MILLIS;
     private long lastClockMillis;
     private long nowMillis;
-    private long lastBarrierId;
+    private long lastId;
     private int totalCatchUpWeight = 1;
     private double fileCopyResumeMillis;
 
@@ -106,9 +106,9 @@ public final class HostContext {
         lastClockMillis = clockMillis;
     }
 
-    /** Returns an id that is unique in this incarnation, so that no answer can match a later barrier. */
-    public long allocateBarrierId() {
-        return ++lastBarrierId;
+    /** Returns an id for a barrier or a report. Ids increase throughout this incarnation. */
+    public long allocateId() {
+        return ++lastId;
     }
 
     public ReplayTracker getReplayTracker() {

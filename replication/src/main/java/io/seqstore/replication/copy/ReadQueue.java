@@ -32,6 +32,11 @@ public final class ReadQueue {
             new PriorityQueue<>(1, Comparator.comparingLong(Selection::seqNo));
     private final ResendTimer resendTimer = new ResendTimer();
 
+    /** Since when reads have waited at {@link #observedCheckpoint}. */
+    private long checkpointWaitStartMillis;
+
+    private long observedCheckpoint;
+
     /** Ids increase, so a barrier also began after the reads of every barrier with a lower id. */
     private record Barrier(long id, List<Read<?>> reads) {}
 
@@ -83,7 +88,7 @@ public final class ReadQueue {
         if (awaitingNextBarrier.isEmpty() || barriersInFlight.size() >= MAX_BARRIERS_IN_FLIGHT) {
             return false;
         }
-        long barrierId = host.allocateBarrierId();
+        long barrierId = host.allocateId();
         barriersInFlight.add(new Barrier(barrierId, new ArrayList<>(awaitingNextBarrier)));
         awaitingNextBarrier.clear();
         resendTimer.restart(host.getNowMillis());
@@ -92,6 +97,9 @@ public final class ReadQueue {
     }
 
     public void onBarrierPassed(long passedBarrierId, long highestAcknowledgedSeqNo) {
+        if (awaitingCheckpoint.isEmpty()) {
+            checkpointWaitStartMillis = host.getNowMillis();
+        }
         while (!barriersInFlight.isEmpty() && barriersInFlight.getFirst().id() <= passedBarrierId) {
             List<Read<?>> reads = barriersInFlight.getFirst().reads();
             while (!reads.isEmpty()) {
@@ -113,6 +121,10 @@ public final class ReadQueue {
     }
 
     public void completeCoveredReads() {
+        if (observedCheckpoint != log.getGlobalCheckpoint()) {
+            observedCheckpoint = log.getGlobalCheckpoint();
+            checkpointWaitStartMillis = host.getNowMillis();
+        }
         while (!awaitingCheckpoint.isEmpty() && awaitingCheckpoint.element().seqNo() <= log.getGlobalCheckpoint()) {
             awaitingCheckpoint.remove().completeRead();
         }
@@ -130,6 +142,10 @@ public final class ReadQueue {
         failReadsDueBy(host.getNowMillis(), "no confirmation from the primary within " + Timeouts.READ_MILLIS + " ms");
         if (!barriersInFlight.isEmpty() && resendTimer.tryFire(host.getNowMillis())) {
             role.requestBarrier(barriersInFlight.getLast().id());
+        }
+        if (!awaitingCheckpoint.isEmpty()
+                && host.getNowMillis() - checkpointWaitStartMillis >= Timeouts.ELIGIBILITY_READ_MILLIS) {
+            role.requestCheckpoint();
         }
     }
 

@@ -12,6 +12,9 @@ public interface Role {
     /** Starts, or repeats, a read barrier. The outcome goes to the copy's {@link ReadQueue}. */
     void requestBarrier(long barrierId);
 
+    /** Called at each tick while a read has waited too long for the global checkpoint to advance. */
+    default void requestCheckpoint() {}
+
     void flush();
 
     /** Checks timeouts. */

@@ -52,6 +52,9 @@ public final class Timeouts {
 
     public static final long HANDOFF_PAUSE_MILLIS = 1_000;
 
+    /** How long a read waits for a higher global checkpoint before the primary gives up its eligible copies. */
+    public static final long ELIGIBILITY_READ_MILLIS = 2_000;
+
     /** How long a read, or a write on its primary, may wait. */
     public static final long READ_MILLIS = 5_000;
 

@@ -1,8 +1,8 @@
 package io.seqstore.replication.log;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
-import io.seqstore.replication.range.RangeSet;
 import java.util.ArrayList;
 import java.util.List;
 

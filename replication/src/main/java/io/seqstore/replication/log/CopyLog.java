@@ -2,13 +2,14 @@ package io.seqstore.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.metadata.CopyContent;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
-import io.seqstore.replication.range.RangeSet;
 import io.seqstore.replication.range.TermRanges;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,16 +38,19 @@ public final class CopyLog {
     private RangeSet durableSlots = new RangeSet();
     private long historyId;
     private long term;
+    private long reconciledTerm;
     private long maxSeqNo;
     private long globalCheckpoint;
     private long retentionFloor;
     private long persistedTerm;
+    private long persistedReconciledTerm;
     private long persistedGlobalCheckpoint;
     private boolean stateChanged;
     private long appendedPosition = Long.MIN_VALUE;
 
     /** What becomes true, for {@code term}, when the WAL is durable through {@code position}. */
-    private record PendingSync(long position, long term, long fromSeqNo, long toSeqNo, long globalCheckpoint) {}
+    private record PendingSync(
+            long position, long term, long reconciledTerm, long fromSeqNo, long toSeqNo, long globalCheckpoint) {}
 
     /** Loads the store's durable state. {@code checkpointListener} receives each new global checkpoint. */
     public CopyLog(CopyStore store, LongConsumer checkpointListener) {
@@ -63,7 +67,9 @@ public final class CopyLog {
         maxSeqNo = state.maxSeqNo();
         globalCheckpoint = state.globalCheckpoint();
         retentionFloor = state.retentionFloor();
+        reconciledTerm = state.reconciledTerm();
         persistedTerm = term;
+        persistedReconciledTerm = reconciledTerm;
         persistedGlobalCheckpoint = globalCheckpoint;
         pendingSyncs.clear();
         tail = new BatchTail();
@@ -96,12 +102,21 @@ public final class CopyLog {
         persistState();
     }
 
-    /** Appends the term, global checkpoint and retention floor to the WAL if one of them changed. */
+    /** Records that the copy is reconciled in this term, if it has confirmed every slot through the promotion's voids. */
+    public void recordReconciliation(long promotionSeqNo) {
+        if (reconciledTerm < term && confirmedSlots.getCheckpoint() >= promotionSeqNo) {
+            reconciledTerm = term;
+            stateChanged = true;
+            persistState();
+        }
+    }
+
+    /** Appends the terms, global checkpoint and retention floor to the WAL if one of them changed. */
     public void persistState() {
         if (stateChanged) {
             stateChanged = false;
-            appendedPosition = store.appendState(term, historyId, retentionFloor);
-            pendingSyncs.add(new PendingSync(appendedPosition, term, 0, -1, globalCheckpoint));
+            appendedPosition = store.appendState(term, reconciledTerm, historyId, retentionFloor);
+            pendingSyncs.add(new PendingSync(appendedPosition, term, reconciledTerm, 0, -1, globalCheckpoint));
         }
     }
 
@@ -183,6 +198,7 @@ public final class CopyLog {
         while (!pendingSyncs.isEmpty() && pendingSyncs.getFirst().position() <= position) {
             PendingSync sync = pendingSyncs.remove();
             persistedTerm = sync.term();
+            persistedReconciledTerm = sync.reconciledTerm();
             persistedGlobalCheckpoint = Math.max(persistedGlobalCheckpoint, sync.globalCheckpoint());
             if (sync.term() == term) {
                 durableSlots.addRange(sync.fromSeqNo(), sync.toSeqNo());
@@ -265,6 +281,10 @@ public final class CopyLog {
         return RangeSet.copyOf(heldSlots);
     }
 
+    public CopyContent getContent() {
+        return new CopyContent(reconciledTerm, maxSeqNo, globalCheckpoint, getHeldSlots());
+    }
+
     /** Returns a copy of the confirmed slots. */
     public RangeSet getConfirmedSlots() {
         return RangeSet.copyOf(confirmedSlots);
@@ -285,6 +305,11 @@ public final class CopyLog {
 
     public boolean isTermPersisted() {
         return persistedTerm == term;
+    }
+
+    /** Returns whether the record of {@link #recordReconciliation} is durable for this term. */
+    public boolean isReconciled() {
+        return persistedReconciledTerm == term;
     }
 
     public long getMaxSeqNo() {
@@ -330,7 +355,7 @@ public final class CopyLog {
 
     private void confirmAppended(long fromSeqNo, long toSeqNo) {
         confirmedSlots.addRange(fromSeqNo, toSeqNo);
-        pendingSyncs.add(new PendingSync(appendedPosition, term, fromSeqNo, toSeqNo, -1));
+        pendingSyncs.add(new PendingSync(appendedPosition, term, reconciledTerm, fromSeqNo, toSeqNo, -1));
     }
 
     /** The content needs no new record, but the record that gave it to the slots may not be fsynced yet. */

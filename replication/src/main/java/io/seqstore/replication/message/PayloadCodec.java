@@ -1,28 +1,30 @@
 package io.seqstore.replication.message;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.message.ToPrimary.Acknowledgment;
 import io.seqstore.replication.message.ToPrimary.BarrierRequest;
+import io.seqstore.replication.message.ToPrimary.CheckpointRequest;
 import io.seqstore.replication.message.ToPrimary.ChunkRequest;
 import io.seqstore.replication.message.ToPrimary.CopyFailed;
 import io.seqstore.replication.message.ToPrimary.GapReport;
 import io.seqstore.replication.message.ToPrimary.Report;
+import io.seqstore.replication.message.ToPrimary.TailResponse;
 import io.seqstore.replication.message.ToPrimary.TermConfirmed;
 import io.seqstore.replication.message.ToReplica.BarrierDenied;
 import io.seqstore.replication.message.ToReplica.BarrierPassed;
 import io.seqstore.replication.message.ToReplica.Checkpoint;
 import io.seqstore.replication.message.ToReplica.ConfirmTerm;
 import io.seqstore.replication.message.ToReplica.Delivery;
-import io.seqstore.replication.message.ToReplica.HistoryConflict;
 import io.seqstore.replication.message.ToReplica.Probe;
 import io.seqstore.replication.message.ToReplica.Reconcile;
 import io.seqstore.replication.message.ToReplica.Replicate;
 import io.seqstore.replication.message.ToReplica.SnapshotChunk;
 import io.seqstore.replication.message.ToReplica.SnapshotOffer;
-import io.seqstore.replication.range.RangeSet;
+import io.seqstore.replication.message.ToReplica.TailRequest;
 
 /** Encodes a payload as a tag byte and its components in order. A changed layout takes a new tag. */
 final class PayloadCodec {
@@ -38,6 +40,8 @@ final class PayloadCodec {
                         reader.readLong(),
                         reader.readVarLong(),
                         reader.readSignedVarLong(),
+                        reader.readSignedVarLong(),
+                        reader.readBoolean(),
                         reader.readBoolean(),
                         reader.readString());
             case 2 ->
@@ -63,7 +67,7 @@ final class PayloadCodec {
                 new SnapshotOffer(
                         reader.readByteArray(), reader.readVarLong(), reader.readVarInt(), reader.readString());
             case 9 -> new SnapshotChunk(reader.readVarLong(), reader.readByteArray());
-            case 10 -> new HistoryConflict(reader.readSignedVarLong());
+            case 10 -> new TailRequest(RangeSet.readFrom(reader));
             case 32 ->
                 new Report(
                         reader.readVarLong(),
@@ -77,13 +81,22 @@ final class PayloadCodec {
                 new Acknowledgment(
                         RangeSet.readFrom(reader),
                         reader.readSignedVarLong(),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
                         reader.readVarInt(),
                         new SyncTimes(reader.readVarInt(), reader.readVarInt()));
             case 34 -> new GapReport(reader.readVarLong(), RangeSet.readFrom(reader), reader.readSignedVarLong());
             case 35 -> new TermConfirmed(reader.readVarLong());
             case 36 -> new BarrierRequest(reader.readVarLong());
             case 37 -> new ChunkRequest(reader.readVarLong());
-            case 38 -> new CopyFailed(reader.readString());
+            case 38 -> new CopyFailed(reader.readBoolean(), reader.readString());
+            case 39 -> new CheckpointRequest();
+            case 40 ->
+                new TailResponse(
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readSignedVarLong(),
+                        reader.readList(Batch::readFrom));
             default -> throw new CorruptDataException("shard message has unknown tag=" + tag);
         };
     }
@@ -94,8 +107,11 @@ final class PayloadCodec {
                 writer.writeByte(1)
                         .writeLong(reconcile.copyId())
                         .writeVarLong(reconcile.historyId())
+                        .writeSignedVarLong(reconcile.promotionSeqNo())
                         .writeSignedVarLong(reconcile.maxSeqNo());
-                writer.writeBoolean(reconcile.required()).writeString(reconcile.reason());
+                writer.writeBoolean(reconcile.required())
+                        .writeBoolean(reconcile.candidate())
+                        .writeString(reconcile.reason());
             }
             case Replicate replicate -> {
                 writer.writeByte(2).writeEnum(replicate.delivery());
@@ -124,7 +140,7 @@ final class PayloadCodec {
             }
             case SnapshotChunk chunk ->
                 writer.writeByte(9).writeVarLong(chunk.offset()).writeByteArray(chunk.bytes());
-            case HistoryConflict conflict -> writer.writeByte(10).writeSignedVarLong(conflict.seqNo());
+            case TailRequest request -> request.filledSlots().writeTo(writer.writeByte(10));
             case Report report -> {
                 writer.writeByte(32).writeVarLong(report.copyId()).writeVarLong(report.historyId());
                 writer.writeSignedVarLong(report.globalCheckpoint())
@@ -136,6 +152,8 @@ final class PayloadCodec {
             case Acknowledgment acknowledgment -> {
                 acknowledgment.durableRanges().writeTo(writer.writeByte(33));
                 writer.writeSignedVarLong(acknowledgment.persistedGlobalCheckpoint())
+                        .writeBoolean(acknowledgment.reconciled())
+                        .writeBoolean(acknowledgment.admissionDeferred())
                         .writeVarInt(acknowledgment.windowBytes())
                         .writeVarInt(acknowledgment.syncTimes().slowMillis())
                         .writeVarInt(acknowledgment.syncTimes().meanMillis());
@@ -147,7 +165,13 @@ final class PayloadCodec {
             case TermConfirmed confirmed -> writer.writeByte(35).writeVarLong(confirmed.round());
             case BarrierRequest request -> writer.writeByte(36).writeVarLong(request.barrierId());
             case ChunkRequest request -> writer.writeByte(37).writeVarLong(request.offset());
-            case CopyFailed failed -> writer.writeByte(38).writeString(failed.reason());
+            case CopyFailed failed ->
+                writer.writeByte(38).writeBoolean(failed.corrupt()).writeString(failed.reason());
+            case CheckpointRequest _ -> writer.writeByte(39);
+            case TailResponse response -> {
+                writer.writeByte(40).writeVarLong(response.historyId()).writeVarLong(response.reconciledTerm());
+                writer.writeSignedVarLong(response.maxSeqNo()).writeCollection(response.batches(), Batch::writeTo);
+            }
         }
     }
 }

@@ -1,6 +1,8 @@
 package io.seqstore.replication.message;
 
-import io.seqstore.replication.range.RangeSet;
+import io.seqstore.common.RangeSet;
+import io.seqstore.common.batch.Batch;
+import java.util.List;
 
 /** What a replica sends. */
 public sealed interface ToPrimary extends Payload {
@@ -21,8 +23,19 @@ public sealed interface ToPrimary extends Payload {
             int windowBytes)
             implements ToPrimary {}
 
-    /** Lists slots that are confirmed in this term and fsynced. It includes all up to the local checkpoint. */
-    record Acknowledgment(RangeSet durableRanges, long persistedGlobalCheckpoint, int windowBytes, SyncTimes syncTimes)
+    /**
+     * Lists slots that are confirmed in this term and fsynced. It includes all up to the local checkpoint.
+     *
+     * @param reconciled the copy has durably recorded that it is reconciled in this term
+     * @param admissionDeferred the copy asks not to be admitted yet
+     */
+    record Acknowledgment(
+            RangeSet durableRanges,
+            long persistedGlobalCheckpoint,
+            boolean reconciled,
+            boolean admissionDeferred,
+            int windowBytes,
+            SyncTimes syncTimes)
             implements ToPrimary {}
 
     /** Answers a probe with every slot confirmed in this term, fsynced or not. The rest are gaps. */
@@ -37,6 +50,12 @@ public sealed interface ToPrimary extends Payload {
     /** Asks for the part of the offered snapshot that starts at {@code offset}. A request at its end keeps the session alive during the installation. */
     record ChunkRequest(long offset) implements ToPrimary {}
 
-    /** The answer of a failed copy to any message. */
-    record CopyFailed(String reason) implements ToPrimary {}
+    /** The answer of a failed copy to any message. A {@code corrupt} copy is rebuilt once it is no candidate. */
+    record CopyFailed(boolean corrupt, String reason) implements ToPrimary {}
+
+    /** Says that a read has waited long for a higher global checkpoint, which eligible copies prevent. */
+    record CheckpointRequest() implements ToPrimary {}
+
+    /** Answers a {@link ToReplica.TailRequest} with the first of the requested operations. */
+    record TailResponse(long historyId, long reconciledTerm, long maxSeqNo, List<Batch> batches) implements ToPrimary {}
 }

@@ -1,7 +1,7 @@
 package io.seqstore.replication.message;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
-import io.seqstore.replication.range.RangeSet;
 import java.util.List;
 
 /** What a primary sends. */
@@ -10,9 +10,18 @@ public sealed interface ToReplica extends Payload {
      * Opens a session and asks for a {@link ToPrimary.Report}.
      *
      * @param copyId the only copy that may join the session, so that no late answer of a replaced copy counts
-     * @param required whether the copy is in the primary's required set; if not, it may discard corrupt files
+     * @param promotionSeqNo the end of the promotion's voids
+     * @param required whether the copy is in the primary's required set
+     * @param candidate whether the copy is required or eligible; if not, it may discard corrupt files
      */
-    record Reconcile(long copyId, long historyId, long maxSeqNo, boolean required, String reason)
+    record Reconcile(
+            long copyId,
+            long historyId,
+            long promotionSeqNo,
+            long maxSeqNo,
+            boolean required,
+            boolean candidate,
+            String reason)
             implements ToReplica {}
 
     /**
@@ -57,8 +66,8 @@ public sealed interface ToReplica extends Payload {
     /** Refuses a {@link ToPrimary.BarrierRequest} because the copy is not in sync. */
     record BarrierDenied(long barrierId) implements ToReplica {}
 
-    /** Answers a {@link ToPrimary.Report} whose history through {@code seqNo} differs from the primary's. */
-    record HistoryConflict(long seqNo) implements ToReplica {}
+    /** Asks, before a promotion and outside any session, for the unstable operations that are not in {@code filledSlots}. */
+    record TailRequest(RangeSet filledSlots) implements ToReplica {}
 
     /** Starts a file copy. The replica pulls the chunks, installs them and reports again. */
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.

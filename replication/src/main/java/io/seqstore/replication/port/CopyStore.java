@@ -31,7 +31,7 @@ public interface CopyStore {
     long appendVoid(long fromSeqNo, long toSeqNo);
 
     /** Appends the arguments with the current global checkpoint. {@code retentionFloor} may decrease. */
-    long appendState(long term, long historyId, long retentionFloor);
+    long appendState(long term, long reconciledTerm, long historyId, long retentionFloor);
 
     /**
      * Moves the tail through {@code globalCheckpoint}, all of it durable, to stable history, where it is readable on

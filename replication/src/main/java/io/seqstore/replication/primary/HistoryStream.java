@@ -1,12 +1,12 @@
 package io.seqstore.replication.primary;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.port.CopyStore;
-import io.seqstore.replication.range.RangeSet;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -15,11 +15,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Changes the in-sync set by compare-and-set, one request at a time: removal, admission, handoff and resignation. */
+/** Changes the in-sync and eligible sets by compare-and-set, one request at a time: removal, admission, handoff and resignation. */
 final class InSyncManager {
     private static final Logger LOG = LoggerFactory.getLogger(InSyncManager.class);
     private static final long NO_HANDOFF = -1;
@@ -30,6 +31,7 @@ final class InSyncManager {
     private final ProgressMonitor ownDiskProgress = new ProgressMonitor();
     private long inSyncVersion = -1;
     private boolean requestPending;
+    private boolean releasingEligibleCopies;
     private long handoffStartMillis = NO_HANDOFF;
     private long nextResignationMillis;
 
@@ -44,6 +46,7 @@ final class InSyncManager {
         boolean versionChanged = shard.inSyncVersion() != inSyncVersion;
         inSyncVersion = shard.inSyncVersion();
         requestPending &= !versionChanged;
+        releasingEligibleCopies &= copy.hasEligibleCopies();
         group.applyMetadata(versionChanged);
         if (shard.handoffNode() == null) {
             handoffStartMillis = NO_HANDOFF;
@@ -56,6 +59,11 @@ final class InSyncManager {
     boolean isPausingWrites() {
         return handoffStartMillis != NO_HANDOFF
                 && copy.getNowMillis() - handoffStartMillis < Timeouts.HANDOFF_PAUSE_MILLIS;
+    }
+
+    /** Gives up the eligible copies, so that the global checkpoint can advance. */
+    void releaseEligibleCopies() {
+        releasingEligibleCopies = copy.hasEligibleCopies();
     }
 
     boolean isIdle() {
@@ -73,7 +81,9 @@ final class InSyncManager {
             }
         }
         ownDiskProgress.setDiskComparison(disk);
-        ownDiskProgress.addSample(log.getLocalCheckpoint(), expectedCheckpoint, copy.getNowMillis());
+        long checkpoint =
+                log.isReconciled() ? log.getLocalCheckpoint() : Math.min(log.getLocalCheckpoint(), promotionSeqNo - 1);
+        ownDiskProgress.addSample(checkpoint, expectedCheckpoint, copy.getNowMillis());
     }
 
     void flush() {
@@ -92,14 +102,14 @@ final class InSyncManager {
         boolean unresponsive = health.isDisconnected()
                 || (peer.isRequired() ? health.isOverdue() : health.getStallMillis() >= Timeouts.STALL_MILLIS)
                 || health.getSilenceMillis(copy.getNowMillis()) > Timeouts.SESSION_MILLIS;
-        boolean stillSlow = copy.hasMinInSyncCopies()
+        boolean stillSlow = copy.permitsWrites()
                 && (peer.removedAsSlow
                         ? health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS
                                 || RemovalPolicy.hasImpairedLink(copy, peer)
                         : health.shouldDelayAdmission(copy.getNowMillis()));
         if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
             peer.endSession(copy.getNowMillis());
-        } else if (!peer.isRequired() && session.isCaughtUp() && !stillSlow) {
+        } else if (!peer.isRequired() && session.isCaughtUp() && !stillSlow && !session.isAdmissionDeferred()) {
             health.resetCheckpointProgress(copy.getNowMillis());
             peer.membership = Peer.Membership.ADMITTING;
             peer.admissionSeqNo = log.getMaxSeqNo();
@@ -116,7 +126,13 @@ final class InSyncManager {
                 admissions.add(peer.identity);
             }
         }
-        if (removals.isEmpty() && admissions.isEmpty()) {
+        if (removals.isEmpty() && admissions.isEmpty() && !copy.hasEligibleCopies()) {
+            return;
+        }
+        List<InSyncCopy> eligibleCopies = selectEligibleCopies(removals.keySet());
+        if (removals.isEmpty()
+                && admissions.isEmpty()
+                && eligibleCopies.equals(copy.getShard().eligibleCopies())) {
             return;
         }
         List<InSyncCopy> members = new ArrayList<>(copy.getShard().inSyncCopies());
@@ -134,10 +150,44 @@ final class InSyncManager {
                     peer.getLocalCheckpoint(),
                     log.getMaxSeqNo());
         });
-        submitRequest(members, null);
+        if (!eligibleCopies.equals(copy.getShard().eligibleCopies())) {
+            LOG.info(
+                    "shard {} has eligibleCopies={} in term {}{}",
+                    copy.getShardId(),
+                    eligibleCopies.stream().map(InSyncCopy::nodeName).toList(),
+                    log.getTerm(),
+                    releasingEligibleCopies ? " (a read waits for the global checkpoint)" : "");
+        }
+        submitRequest(members, eligibleCopies, null);
         if (!admissions.isEmpty()) {
             FaultPoints.hit("catch_up.admission_requested");
         }
+    }
+
+    /** Returns the eligible set after {@code removedPeers} have left and the requested admissions have joined. */
+    private List<InSyncCopy> selectEligibleCopies(Set<Peer> removedPeers) {
+        List<InSyncCopy> eligibleCopies = new ArrayList<>(copy.getShard().eligibleCopies());
+        int writableCount = 1;
+        for (Peer peer : group.getPeers()) {
+            boolean admitted = peer.membership == Peer.Membership.ADMISSION_REQUESTED;
+            if (removedPeers.contains(peer)) {
+                eligibleCopies.add(peer.identity);
+            } else if (admitted || (peer.isInSync() && canAcknowledge(peer))) {
+                writableCount++;
+            }
+            if (admitted || peer.needsRebuild) {
+                eligibleCopies.removeIf(eligible -> eligible.nodeName().equals(peer.identity.nodeName()));
+            }
+        }
+        return releasingEligibleCopies || writableCount >= copy.getMinInSyncCopies() ? List.of() : eligibleCopies;
+    }
+
+    /** A dead copy that is not removed yet blocks every write, so it does not count toward the minimum. */
+    private boolean canAcknowledge(Peer peer) {
+        PeerSession session = peer.session;
+        return session != null
+                && (RemovalPolicy.findRemovalCause(copy, peer, session.getHealth()) == null
+                        || (group.isReconciled(peer) && !session.getHealth().isDisconnected()));
     }
 
     private Map<Peer, RemovalPolicy.Cause> selectRemovals() {
@@ -218,7 +268,7 @@ final class InSyncManager {
         }
         nextResignationMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
         LOG.info("shard {} resigns term {} to {} ({})", copy.getShardId(), log.getTerm(), successorNode, reason);
-        submitRequest(members, successorNode);
+        submitRequest(members, copy.getShard().eligibleCopies(), successorNode);
     }
 
     private boolean isOwnNodeStopping() {
@@ -226,12 +276,13 @@ final class InSyncManager {
         return node != null && node.state() == NodeState.STOPPING;
     }
 
-    private void submitRequest(List<InSyncCopy> members, @Nullable String successorNode) {
+    private void submitRequest(
+            List<InSyncCopy> members, List<InSyncCopy> eligibleCopies, @Nullable String successorNode) {
         requestPending = true;
         copy.getHost()
                 .getPorts()
                 .controller()
-                .submitInSyncRequest(
-                        new InSyncRequest(copy.getShardId(), log.getTerm(), inSyncVersion, members, successorNode));
+                .submitInSyncRequest(new InSyncRequest(
+                        copy.getShardId(), log.getTerm(), inSyncVersion, members, eligibleCopies, successorNode, null));
     }
 }

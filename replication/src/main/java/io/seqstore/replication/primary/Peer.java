@@ -1,6 +1,7 @@
 package io.seqstore.replication.primary;
 
 import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.ShardMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** The primary's record of one other assigned copy, in one incarnation of its node. */
@@ -23,6 +24,9 @@ final class Peer {
 
     /** The copy was removed for being slow, so it must keep up with the live stream before it is required again. */
     boolean removedAsSlow;
+
+    /** The copy's files must be replaced, which may happen only while it is no candidate. */
+    boolean needsRebuild;
 
     private long rejoinDelayMillis;
     private long sessionEndMillis;
@@ -49,9 +53,14 @@ final class Peer {
         return membership == Membership.IN_SYNC;
     }
 
+    /** Returns whether the controller may promote the copy, so that it must keep its files. */
+    boolean isCandidate(ShardMetadata shard) {
+        return isRequired() || shard.findEligibleCopy(identity.nodeName()) != null;
+    }
+
     /** Returns the local checkpoint reported in this term and incarnation, or -1. */
     long getLocalCheckpoint() {
-        return session == null ? -1 : session.getDurableSlots().getCheckpoint();
+        return session == null ? -1 : session.getLocalCheckpoint();
     }
 
     boolean hasReached(long seqNo) {

@@ -2,6 +2,7 @@ package io.seqstore.replication.primary;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
@@ -11,7 +12,6 @@ import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.range.RangeSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +28,7 @@ final class PeerSession implements HistoryStream.Target {
     private final CopyContext copy;
     private final CopyLog log;
     private final Peer peer;
+    private final long promotionSeqNo;
     private final LongSupplier idAllocator;
     private final String reason;
     private final PeerHealth health;
@@ -38,6 +39,9 @@ final class PeerSession implements HistoryStream.Target {
     private @Nullable HistoryStream stream;
     private long id;
     private boolean reported;
+    private boolean conflicting;
+    private boolean reconciled;
+    private boolean admissionDeferred;
     private int windowBytes;
 
     /** The primary's {@code maxSeqNo} when the copy joined the live stream. */
@@ -57,10 +61,11 @@ final class PeerSession implements HistoryStream.Target {
     /** What had been sent when the unanswered probe was first sent, or null if there is no such probe. */
     private @Nullable RangeSet probedSlots;
 
-    PeerSession(CopyContext copy, Peer peer, LongSupplier idAllocator, String reason) {
+    PeerSession(CopyContext copy, Peer peer, long promotionSeqNo, LongSupplier idAllocator, String reason) {
         this.copy = copy;
         this.log = copy.getLog();
         this.peer = peer;
+        this.promotionSeqNo = promotionSeqNo;
         this.idAllocator = idAllocator;
         id = idAllocator.getAsLong();
         this.reason = reason;
@@ -77,6 +82,20 @@ final class PeerSession implements HistoryStream.Target {
 
     RangeSet getDurableSlots() {
         return durableSlots;
+    }
+
+    /** Returns the copy's local checkpoint. It passes the promotion's voids only once the copy has recorded that. */
+    long getLocalCheckpoint() {
+        return reconciled ? durableSlots.getCheckpoint() : Math.min(durableSlots.getCheckpoint(), promotionSeqNo - 1);
+    }
+
+    /** Returns whether the copy has reported a stable history that contradicts the primary's. */
+    boolean isConflicting() {
+        return conflicting;
+    }
+
+    boolean isAdmissionDeferred() {
+        return admissionDeferred;
     }
 
     long getConfirmedRound() {
@@ -98,7 +117,7 @@ final class PeerSession implements HistoryStream.Target {
 
     /** Returns whether the copy has fsynced everything from before it joined the live stream, and could replay after a crash. */
     boolean isCaughtUp() {
-        return durableSlots.getCheckpoint() >= liveAfterSeqNo && peer.retainedSeqNo >= compactableSeqNo;
+        return getLocalCheckpoint() >= liveAfterSeqNo && peer.retainedSeqNo >= compactableSeqNo;
     }
 
     void onMessage(ToPrimary payload) {
@@ -113,8 +132,11 @@ final class PeerSession implements HistoryStream.Target {
                     snapshotSender.onChunkRequest(request.offset());
                 }
             }
-            case ToPrimary.CopyFailed failed -> health.markFailed("the copy failed: " + failed.reason());
-            case ToPrimary.BarrierRequest _ -> {}
+            case ToPrimary.CopyFailed failed -> {
+                peer.needsRebuild |= failed.corrupt() && peer.isCandidate(copy.getShard());
+                health.markFailed("the copy failed: " + failed.reason());
+            }
+            case ToPrimary.BarrierRequest _, ToPrimary.CheckpointRequest _, ToPrimary.TailResponse _ -> {}
         }
     }
 
@@ -148,7 +170,13 @@ final class PeerSession implements HistoryStream.Target {
                 snapshotSender.sendOfferIfDue();
             } else if (resendTimer.tryFire(copy.getNowMillis())) {
                 sendMessage(new ToReplica.Reconcile(
-                        peer.identity.copyId(), log.getHistoryId(), log.getMaxSeqNo(), peer.isRequired(), reason));
+                        peer.identity.copyId(),
+                        log.getHistoryId(),
+                        promotionSeqNo,
+                        log.getMaxSeqNo(),
+                        peer.isRequired(),
+                        peer.isCandidate(copy.getShard()),
+                        reason));
             }
             return;
         }
@@ -172,7 +200,7 @@ final class PeerSession implements HistoryStream.Target {
     void tick() {
         long nowMillis = copy.getNowMillis();
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
-        long checkpoint = stream == null ? -2 : durableSlots.getCheckpoint();
+        long checkpoint = stream == null ? -2 : getLocalCheckpoint();
         HostContext host = copy.getHost();
         Comparison disk = host.getSlowDiskDetector().compareDisks(peer.identity.nodeName(), copy.getNodeName());
         health.setDiskComparison(disk, nowMillis);
@@ -213,7 +241,8 @@ final class PeerSession implements HistoryStream.Target {
                 && probedSlots == null
                 && !isConfirmingTerm()
                 && !health.isDisconnected()
-                && durableSlots.getCheckpoint() >= log.getMaxSeqNo()
+                && !admissionDeferred
+                && getLocalCheckpoint() >= log.getMaxSeqNo()
                 && peer.retainedSeqNo >= log.getGlobalCheckpoint()
                 && reportedRetentionFloor == log.getRetentionFloor();
     }
@@ -262,9 +291,10 @@ final class PeerSession implements HistoryStream.Target {
         long unreplayableSeqNo = log.getStore().getUnreplayableSeqNo();
         if (report.historyId() != log.getHistoryId()) {
             startFileCopy("historyId=" + report.historyId() + " differs from the primary's " + log.getHistoryId());
-        } else if (report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())) {
+        } else if (report.globalCheckpoint() > log.getMaxSeqNo()
+                || report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())) {
             // Either side may hold the only copy of acknowledged writes, so a file copy must not overwrite them.
-            sendMessage(new ToReplica.HistoryConflict(report.globalCheckpoint()));
+            conflicting = true;
         } else if (report.globalCheckpoint() < unreplayableSeqNo) {
             startFileCopy("globalCheckpoint=" + report.globalCheckpoint()
                     + " is below compacted history, which ends at seqNo=" + unreplayableSeqNo);
@@ -279,8 +309,9 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     private void startFileCopy(String fileCopyReason) {
-        if (peer.isRequired()) {
+        if (peer.isCandidate(copy.getShard())) {
             // A file copy discards the tail, which a candidate for promotion must never do.
+            peer.needsRebuild = true;
             health.markFailed(fileCopyReason);
         } else if (snapshotSender == null) {
             peer.retainedSeqNo = -1;
@@ -310,6 +341,8 @@ final class PeerSession implements HistoryStream.Target {
         long previousCheckpoint = durableSlots.getCheckpoint();
         acknowledgment.durableRanges().forEachRange(durableSlots::addRange);
         peer.retainedSeqNo = Math.max(peer.retainedSeqNo, acknowledgment.persistedGlobalCheckpoint());
+        reconciled |= acknowledgment.reconciled();
+        admissionDeferred = acknowledgment.admissionDeferred();
         windowBytes = acknowledgment.windowBytes();
         copy.getHost().getSlowDiskDetector().setSyncTimes(peer.identity.nodeName(), acknowledgment.syncTimes());
         if (durableSlots.getCheckpoint() > previousCheckpoint) {

@@ -3,6 +3,7 @@ package io.seqstore.replication.primary;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.ReadQueue;
@@ -12,7 +13,6 @@ import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.range.RangeSet;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import java.util.ArrayList;
@@ -42,6 +42,7 @@ public final class PrimaryRole implements Role {
 
     private Stage stage = Stage.PERSISTING_TERM;
     private long lastWriteMillis;
+    private @Nullable String conflictNode;
 
     private enum Stage {
         PERSISTING_TERM,
@@ -65,10 +66,11 @@ public final class PrimaryRole implements Role {
                 log.getMaxSeqNo() + (log.getTerm() == 1 ? 0 : copy.getLimits().window());
         keptOperationCount = heldSlots.sumOverRanges(log::keepOperations);
         heldSlots.findGaps(log.getGlobalCheckpoint() + 1, promotionSeqNo).forEachRange(log::voidSlots);
+        log.recordReconciliation(promotionSeqNo);
         copy.getRecovery().finishRecovery();
         group = new ReplicationGroup(copy, promotionSeqNo);
         inSyncManager = new InSyncManager(copy, group);
-        confirmation = new TermConfirmation(group);
+        confirmation = new TermConfirmation(copy, group);
         writes = new WritePipeline(copy, group, confirmation);
         inSyncManager.applyMetadata();
     }
@@ -76,6 +78,11 @@ public final class PrimaryRole implements Role {
     public void enqueueWrite(WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback) {
         lastWriteMillis = copy.getNowMillis();
         writes.enqueueWrite(request, attempt, callback);
+    }
+
+    /** Returns a node whose stable history contradicts this primary's, which must then be closed before its next flush. */
+    public @Nullable String findConflictNode() {
+        return conflictNode;
     }
 
     public void onPeerDisconnected(String nodeName) {
@@ -92,7 +99,13 @@ public final class PrimaryRole implements Role {
         }
         Peer peer = findPeerInSession(senderNode, message.replicaIncarnation(), message.sessionId());
         if (peer != null) {
-            requireNonNull(peer.session).onMessage(payload);
+            PeerSession session = requireNonNull(peer.session);
+            session.onMessage(payload);
+            if (session.isConflicting()) {
+                conflictNode = senderNode;
+            } else if (payload instanceof ToPrimary.CheckpointRequest) {
+                requestCheckpoint();
+            }
         }
         if (payload instanceof ToPrimary.BarrierRequest request) {
             addBarrier(senderNode, message.replicaIncarnation(), message.sessionId(), request.barrierId());
@@ -110,10 +123,18 @@ public final class PrimaryRole implements Role {
     }
 
     @Override
+    public void requestCheckpoint() {
+        inSyncManager.releaseEligibleCopies();
+    }
+
+    @Override
     public void flush() {
         advanceStage();
         if (stage != Stage.PERSISTING_TERM) {
-            log.advanceGlobalCheckpoint(group.computeGlobalCheckpoint());
+            // A slot becomes stable only in a term that every candidate has recorded as reconciled.
+            if (stage == Stage.ACTIVE && !copy.hasEligibleCopies()) {
+                log.advanceGlobalCheckpoint(group.computeGlobalCheckpoint());
+            }
             log.setRetentionFloor(group.computeRetentionFloor());
             if (stage == Stage.ACTIVE && !inSyncManager.isPausingWrites()) {
                 writes.executeQueuedWrites();
@@ -160,7 +181,7 @@ public final class PrimaryRole implements Role {
     }
 
     private void advanceStage() {
-        if (stage == Stage.PERSISTING_TERM && log.isTermPersisted() && log.getLocalCheckpoint() >= promotionSeqNo) {
+        if (stage == Stage.PERSISTING_TERM && log.isReconciled()) {
             stage = Stage.RECONCILING;
             FaultPoints.hit("promotion.term_persisted");
         }

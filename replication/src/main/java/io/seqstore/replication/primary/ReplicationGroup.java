@@ -1,11 +1,11 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
-import io.seqstore.replication.range.RangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +49,7 @@ final class ReplicationGroup {
             } else if (peer.membership == Peer.Membership.ADMISSION_REQUESTED && inSyncVersionChanged) {
                 peer.membership = Peer.Membership.OUT_OF_SYNC;
             }
+            peer.needsRebuild &= peer.isCandidate(shard);
             AssignedCopy assigned = shard.findAssignedCopy(peer.identity.nodeName());
             if (peer.membership == Peer.Membership.ADMISSION_REQUESTED
                     || (assigned != null && peer.identity.equals(resolveIdentity(assigned)))) {
@@ -73,12 +74,13 @@ final class ReplicationGroup {
     /** Opens the sessions that are due, and lets every session send. */
     void flushSessions() {
         for (Peer peer : peers) {
-            if (needsSession(peer) && peer.isRejoinDue(copy.getNowMillis(), !copy.hasMinInSyncCopies())) {
+            if (needsSession(peer) && peer.isRejoinDue(copy.getNowMillis(), !copy.permitsWrites())) {
                 long term = copy.getLog().getTerm();
                 String resyncReason = term == 1 ? "new shard" : "resync after the promotion in term " + term;
                 peer.session = new PeerSession(
                         copy,
                         peer,
+                        promotionSeqNo,
                         () -> ++lastSessionId,
                         peer.isInSync() ? resyncReason : "catch-up of a copy that is not in sync");
             }
@@ -133,7 +135,9 @@ final class ReplicationGroup {
     long computeRetentionFloor() {
         long floor = copy.getLog().getPersistedGlobalCheckpoint();
         for (Peer peer : peers) {
-            if (peer.isRequired() || (peer.session != null && peer.session.hasReported()) || isWithinRetention(peer)) {
+            if (peer.isCandidate(copy.getShard())
+                    || (peer.session != null && peer.session.hasReported())
+                    || isWithinRetention(peer)) {
                 floor = Math.min(floor, peer.retainedSeqNo);
             }
         }

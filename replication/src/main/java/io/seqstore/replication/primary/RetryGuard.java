@@ -1,9 +1,9 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.port.DocumentVersion;
-import io.seqstore.replication.range.RangeSet;
 import io.seqstore.replication.retry.WriteAttempt;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -1,16 +1,27 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.ResendTimer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The primary's side of the read barrier. Any successor is a required copy and adopts its term before it serves, so a
- * round that every required copy answers in this term proves that no successor served before the round began.
+ * The primary's side of the read barrier. A required copy adopts its term before it serves, so a round that every required
+ * copy answers in this term proves that none of them succeeded this primary before the round began. An eligible copy can
+ * succeed it too, and is usually unreachable, so the controller answers in its stead.
  */
 final class TermConfirmation {
+    private final CopyContext copy;
+    private final long term;
     private final ReplicationGroup group;
+    private final ResendTimer controllerTimer = new ResendTimer();
     private long lastSentRound;
+    private long controllerSentRound;
+    private long controllerConfirmedRound;
 
-    TermConfirmation(ReplicationGroup group) {
+    TermConfirmation(CopyContext copy, ReplicationGroup group) {
+        this.copy = copy;
+        term = copy.getLog().getTerm();
         this.group = group;
     }
 
@@ -37,6 +48,29 @@ final class TermConfirmation {
                 }
             }
         }
+        if (copy.hasEligibleCopies() && controllerConfirmedRound < round) {
+            completed = false;
+            askControllerIfDue();
+        }
         return completed;
+    }
+
+    private void askControllerIfDue() {
+        if (controllerConfirmedRound == controllerSentRound) {
+            controllerTimer.restart(copy.getNowMillis());
+        } else if (!controllerTimer.tryFire(copy.getNowMillis())) {
+            return;
+        }
+        long round = ++lastSentRound;
+        controllerSentRound = round;
+        copy.getHost()
+                .getPorts()
+                .controller()
+                .fetchLatestMetadata(metadata -> copy.getExecutor().runAndFlush(() -> {
+                    ShardMetadata shard = metadata.findShard(copy.getShardId());
+                    if (shard != null && shard.primaryTerm() == term) {
+                        controllerConfirmedRound = Math.max(controllerConfirmedRound, round);
+                    }
+                }));
     }
 }

@@ -1,5 +1,6 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.WriteRequest;
@@ -9,7 +10,6 @@ import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.ReplicationLimits;
-import io.seqstore.replication.range.RangeSet;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import java.util.ArrayDeque;
@@ -90,7 +90,7 @@ final class WritePipeline {
     }
 
     void executeQueuedWrites() {
-        while (!queuedWrites.isEmpty() && copy.hasMinInSyncCopies() && abandonedSeqNo <= log.getGlobalCheckpoint()) {
+        while (!queuedWrites.isEmpty() && copy.permitsWrites() && abandonedSeqNo <= log.getGlobalCheckpoint()) {
             QueuedWrite write = queuedWrites.getFirst();
             if (log.getMaxSeqNo() + write.request().getItemCount()
                     > log.getGlobalCheckpoint() + copy.getLimits().window()) {
@@ -110,10 +110,12 @@ final class WritePipeline {
     }
 
     void completeWrites() {
-        if (!copy.hasMinInSyncCopies()) {
+        if (!copy.permitsWrites()) {
             failWritesDueBy(
                     Long.MAX_VALUE,
-                    "inSyncCopies=" + copy.getShard().inSyncCopies().size() + " is below index.min_in_sync_copies="
+                    "too few copies are in sync, with inSyncCopies="
+                            + copy.getShard().inSyncCopies().size() + ", eligibleCopies="
+                            + copy.getShard().eligibleCopies().size() + " and index.min_in_sync_copies="
                             + copy.getMinInSyncCopies());
             return;
         }

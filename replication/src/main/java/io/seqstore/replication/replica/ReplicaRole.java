@@ -1,6 +1,7 @@
 package io.seqstore.replication.replica;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.ReplayTracker;
@@ -8,12 +9,10 @@ import io.seqstore.replication.copy.Role;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
-import io.seqstore.replication.log.HistoryConflictException;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.SyncTimes;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
-import io.seqstore.replication.range.RangeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A copy that follows the primary of one term: it applies ranges in any order and acknowledges what it has fsynced. */
@@ -40,6 +39,10 @@ public final class ReplicaRole implements Role {
         long lastProbeId;
         RangeSet acknowledgedSlots = new RangeSet();
         long acknowledgedPersistedCheckpoint = -1;
+        boolean acknowledgedReconciled;
+
+        /** The copy began the session without all of the primary's slots. */
+        boolean startedBehind;
 
         Session(long id, String primaryNode, ToReplica.Reconcile request) {
             this.id = id;
@@ -95,6 +98,13 @@ public final class ReplicaRole implements Role {
     }
 
     @Override
+    public void requestCheckpoint() {
+        if (session != null && copy.hasEligibleCopies()) {
+            sendToPrimary(session, new ToPrimary.CheckpointRequest());
+        }
+    }
+
+    @Override
     public void flush() {
         log.advanceGlobalCheckpoint(announcedGlobalCheckpoint);
         if (session == null || !log.isTermPersisted()) {
@@ -117,6 +127,7 @@ public final class ReplicaRole implements Role {
         if (log.getHistoryId() != session.request.historyId()) {
             return;
         }
+        log.recordReconciliation(session.request.promotionSeqNo());
         if (!copy.isInSync()) {
             log.persistState(); // Admission waits for the persisted checkpoint.
         }
@@ -124,7 +135,7 @@ public final class ReplicaRole implements Role {
             session.replayEndSeqNo = Long.MAX_VALUE;
             replays.finishReplay(copy.getShardId());
         }
-        session.admissionDeferred = shouldDeferAdmission(session);
+
         acknowledgeDurableSlots(session);
         if (copy.getRecovery().isRunning()
                 && copy.isInSync()
@@ -163,19 +174,14 @@ public final class ReplicaRole implements Role {
         // Storage discards the chunks of a file copy when the checkpoint moves.
         announcedGlobalCheckpoint = -1;
         ToReplica.Reconcile request = newSession.request;
-        if (request.historyId() == log.getHistoryId() && request.maxSeqNo() < log.getGlobalCheckpoint()) {
-            throw new HistoryConflictException("the primary's maxSeqNo=" + request.maxSeqNo()
-                    + " is below globalCheckpoint=" + log.getGlobalCheckpoint());
-        }
+        newSession.startedBehind = log.getGlobalCheckpoint() < request.maxSeqNo();
         copy.getRecovery().beginRecovery(newSession.primaryNode, request.reason(), request.required());
     }
 
     private void onSessionMessage(Session current, ToReplica payload) {
         switch (payload) {
             case ToReplica.Reconcile _ -> current.reportDue = true;
-            case ToReplica.HistoryConflict conflict ->
-                throw new HistoryConflictException("the primary of term " + log.getTerm()
-                        + " has other operations at or below globalCheckpoint=" + conflict.seqNo());
+
             case ToReplica.Replicate replicate -> {
                 applyAnnouncement(replicate.globalCheckpoint(), replicate.retentionFloor());
                 applyRange(replicate);
@@ -195,6 +201,7 @@ public final class ReplicaRole implements Role {
                 log.persistState();
                 // Earlier acknowledgments may have been lost, so the next one repeats everything.
                 current.acknowledgedSlots = new RangeSet();
+                current.acknowledgedReconciled = false;
                 sendToPrimary(
                         current,
                         new ToPrimary.GapReport(probe.probeId(), log.getConfirmedSlots(), log.getRetentionFloor()));
@@ -213,6 +220,7 @@ public final class ReplicaRole implements Role {
                             () -> {
                                 current.reportDue = true;
                                 current.acknowledgedSlots = new RangeSet();
+                                current.acknowledgedReconciled = false;
                             });
                 }
                 current.snapshotReceiver.reportOutcome();
@@ -222,7 +230,7 @@ public final class ReplicaRole implements Role {
                     current.snapshotReceiver.onChunk(chunk);
                 }
             }
-            case ToReplica.BarrierPassed _, ToReplica.BarrierDenied _ -> {}
+            case ToReplica.BarrierPassed _, ToReplica.BarrierDenied _, ToReplica.TailRequest _ -> {}
         }
     }
 
@@ -269,10 +277,11 @@ public final class ReplicaRole implements Role {
      */
     private boolean shouldDeferAdmission(Session current) {
         long nowMillis = copy.getNowMillis();
-        return nowMillis < current.admissionDeadlineMillis
+        return current.startedBehind
+                && nowMillis < current.admissionDeadlineMillis
                 && replays.isAnyReplayActive(nowMillis)
                 && !copy.isInSync()
-                && copy.hasMinInSyncCopies();
+                && copy.permitsWrites();
     }
 
     private void acknowledgeDurableSlots(Session current) {
@@ -282,17 +291,26 @@ public final class ReplicaRole implements Role {
                 newSlots.addRange(from, to);
             }
         });
-        // The primary starts an admission only once it knows that the checkpoint is persisted.
-        long persistedCheckpoint = current.admissionDeferred
-                ? current.acknowledgedPersistedCheckpoint
-                : log.getPersistedGlobalCheckpoint();
+        long persistedCheckpoint = log.getPersistedGlobalCheckpoint();
+        boolean admissionDeferred = shouldDeferAdmission(current);
         if (!newSlots.isEmpty()
+                || log.isReconciled() != current.acknowledgedReconciled
+                || admissionDeferred != current.admissionDeferred
                 || (persistedCheckpoint > current.acknowledgedPersistedCheckpoint && !log.hasPendingSync())) {
             newSlots.forEachRange(current.acknowledgedSlots::addRange);
             current.acknowledgedPersistedCheckpoint = persistedCheckpoint;
+            current.acknowledgedReconciled = log.isReconciled();
+            current.admissionDeferred = admissionDeferred;
             SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(copy.getNodeName());
             sendToPrimary(
-                    current, new ToPrimary.Acknowledgment(newSlots, persistedCheckpoint, getWindowBytes(), syncTimes));
+                    current,
+                    new ToPrimary.Acknowledgment(
+                            newSlots,
+                            persistedCheckpoint,
+                            log.isReconciled(),
+                            admissionDeferred,
+                            getWindowBytes(),
+                            syncTimes));
         }
     }
 

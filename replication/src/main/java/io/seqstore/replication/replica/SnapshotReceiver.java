@@ -89,7 +89,7 @@ final class SnapshotReceiver {
         if (stage == Stage.INSTALLED) {
             onInstalled.run();
         } else if (stage == Stage.ABORTED) {
-            sender.accept(new ToPrimary.CopyFailed("the file copy was aborted"));
+            sender.accept(new ToPrimary.CopyFailed(false, "the file copy was aborted"));
         }
     }
 

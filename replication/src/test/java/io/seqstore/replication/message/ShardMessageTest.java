@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.TestBatches;
-import io.seqstore.replication.range.RangeSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -58,7 +58,8 @@ class ShardMessageTest {
         byte[] bytes = new byte[random.nextInt(20)];
         random.nextBytes(bytes);
         return List.of(
-                new ToReplica.Reconcile(second, first, checkpoint, random.nextBoolean(), "reason"),
+                new ToReplica.Reconcile(
+                        second, first, floor, checkpoint, random.nextBoolean(), random.nextBoolean(), "reason"),
                 new ToReplica.Replicate(
                         ToReplica.Delivery.CATCH_UP,
                         checkpoint,
@@ -74,14 +75,23 @@ class ShardMessageTest {
                 new ToReplica.BarrierDenied(first),
                 new ToReplica.SnapshotOffer(bytes, first, count, "reason"),
                 new ToReplica.SnapshotChunk(first, bytes),
-                new ToReplica.HistoryConflict(checkpoint),
+                new ToReplica.TailRequest(ranges),
+                new ToPrimary.TailResponse(
+                        first, second, checkpoint, List.of(TestBatches.createBatch(first, List.of("a")))),
+                new ToPrimary.CheckpointRequest(),
                 new ToPrimary.Report(first, second, checkpoint, ~first, floor, ranges, count),
-                new ToPrimary.Acknowledgment(ranges, checkpoint, count, new SyncTimes(count / 2, count / 3)),
+                new ToPrimary.Acknowledgment(
+                        ranges,
+                        checkpoint,
+                        random.nextBoolean(),
+                        random.nextBoolean(),
+                        count,
+                        new SyncTimes(count / 2, count / 3)),
                 new ToPrimary.GapReport(first, ranges, floor),
                 new ToPrimary.TermConfirmed(first),
                 new ToPrimary.BarrierRequest(first),
                 new ToPrimary.ChunkRequest(first),
-                new ToPrimary.CopyFailed("reason"));
+                new ToPrimary.CopyFailed(random.nextBoolean(), "reason"));
     }
 
     private static long drawNumber(SplittableRandom random) {

@@ -2,6 +2,7 @@ package io.seqstore.simulator.check;
 
 import static io.seqstore.simulator.check.InvariantViolation.checkRule;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.SourceReader;
@@ -12,7 +13,6 @@ import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.FileSnapshot;
 import io.seqstore.replication.port.SnapshotInstaller;
 import io.seqstore.replication.port.StoredOperation;
-import io.seqstore.replication.range.RangeSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -165,13 +165,13 @@ public final class CheckedStore implements CopyStore {
     }
 
     @Override
-    public long appendState(long term, long historyId, long retentionFloor) {
+    public long appendState(long term, long reconciledTerm, long historyId, long retentionFloor) {
         if (historyId != store.getState().historyId()) {
             model = modelsByHistoryId.apply(historyId);
             model.inheritOperations(readStableOperations(0, globalCheckpoint, new HashMap<>()), globalCheckpoint);
             store.getTailBatches().forEach(batch -> recordBatch(batch, 0));
         }
-        return store.appendState(term, historyId, retentionFloor);
+        return store.appendState(term, reconciledTerm, historyId, retentionFloor);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The invariants that compare several copies with the controller's metadata. */
 public final class ClusterChecker {
@@ -36,10 +37,10 @@ public final class ClusterChecker {
         this.cluster = cluster;
     }
 
-    /** Returns whether an in-sync copy on a running node still has the disk with which it was admitted. */
+    /** Returns whether an in-sync or eligible copy on a running node still has the disk with which it was admitted. */
     public boolean hasSurvivingCopy(ShardMetadata shard) {
         return !isForcedPromotionPending(shard)
-                && shard.inSyncCopies().stream()
+                && streamCandidates(shard)
                         .anyMatch(member -> hasSurvived(member)
                                 && cluster.getNode(member.nodeName()).findProcess() != null);
     }
@@ -49,6 +50,7 @@ public final class ClusterChecker {
         int copyCount = cluster.getSpec().replicaCount() + 1;
         if (shard.primaryNode() == null
                 || shard.handoffNode() != null
+                || !shard.eligibleCopies().isEmpty()
                 || shard.inSyncCopies().size() != copyCount
                 || shard.assignedCopies().size() != copyCount) {
             return false;
@@ -111,7 +113,7 @@ public final class ClusterChecker {
     void recordFilesDeleted(ShardId shardId, String nodeName) {
         ShardMetadata shard = cluster.getController().getMetadata().findShard(shardId);
         boolean wasIntact = intactCopies.remove(new CopyKey(shardId, nodeName));
-        InSyncCopy member = shard == null ? null : shard.findInSyncCopy(nodeName);
+        InSyncCopy member = shard == null ? null : shard.findCandidate(nodeName);
         SimulatedNode node = cluster.getNode(nodeName);
         // The admission of an earlier incarnation can commit while files that failed recovery are being replaced.
         boolean failedRecovery = member != null
@@ -119,7 +121,7 @@ public final class ClusterChecker {
                 && member.incarnation() < node.getProcess().getIncarnation();
         checkRule(
                 !wasIntact || member == null || failedRecovery || isForcedPromotionPending(requireNonNull(shard)),
-                "P1: the files of an in-sync copy were deleted",
+                "P1: the files of an in-sync or eligible copy were deleted",
                 nodeName,
                 shard);
     }
@@ -178,6 +180,10 @@ public final class ClusterChecker {
     /** If the promoted node crashes in this state, the operator has to repeat the command. */
     private boolean isForcedPromotionPending(ShardMetadata shard) {
         return shard.historyId() > 1 && !cluster.getModel(shard.shardId()).hasStarted();
+    }
+
+    private static Stream<InSyncCopy> streamCandidates(ShardMetadata shard) {
+        return Stream.concat(shard.inSyncCopies().stream(), shard.eligibleCopies().stream());
     }
 
     private boolean hasSurvived(InSyncCopy member) {

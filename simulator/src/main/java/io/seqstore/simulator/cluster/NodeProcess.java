@@ -32,6 +32,7 @@ public final class NodeProcess {
     private final SimulatedNode node;
     private final NodeStorage storage;
     private final ProcessPorts ports;
+    private final String diskId;
     private final List<Step> deferredSteps = new ArrayList<>();
     private @Nullable ShardHost host;
     private long incarnation;
@@ -54,12 +55,13 @@ public final class NodeProcess {
         this.scheduler = cluster.getScheduler();
         this.node = node;
         this.storage = storage;
+        this.diskId = diskId;
         ports = new ProcessPorts(cluster, node, this, storage);
         reportedPosition = storage.getDurablePosition();
         storage.setFailureListener((shardId, cause) ->
                 scheduler.scheduleEvent(1, () -> runOnHost(target -> target.failCopy(shardId, cause))));
         long processId = scheduler.getRandom().nextLong();
-        scheduler.scheduleEvent(0, () -> registerNode(processId, diskId));
+        scheduler.scheduleEvent(0, () -> registerNode(processId));
         repeatWhileRunning(TICK_MILLIS, () -> requireNonNull(host).tick());
         repeatWhileRunning(MAINTENANCE_MILLIS, () -> {
             ports.resendControllerRequests(metadata);
@@ -197,7 +199,7 @@ public final class NodeProcess {
         });
     }
 
-    private void registerNode(long processId, String diskId) {
+    private void registerNode(long processId) {
         if (!isRunning() || host != null) {
             return;
         }
@@ -211,25 +213,26 @@ public final class NodeProcess {
                 diskId,
                 node.getDiskIncarnation(),
                 reportedPosition);
-        cluster.getNetwork()
-                .sendMessage(
-                        name,
-                        SimulatedController.ADDRESS,
-                        () -> controller.commitCommand(command).ifPresent(registeredIncarnation -> {
-                            ClusterMetadata current = controller.getMetadata();
-                            cluster.getNetwork()
-                                    .sendMessage(
-                                            SimulatedController.ADDRESS,
-                                            name,
-                                            () -> startHost(registeredIncarnation, current));
-                        }));
-        scheduler.scheduleEvent(MAINTENANCE_MILLIS, () -> registerNode(processId, diskId));
+        Command finalPosition = node.findMemoryRecord();
+        cluster.getNetwork().sendMessage(name, SimulatedController.ADDRESS, () -> {
+            if (finalPosition != null) {
+                controller.submitCommand(finalPosition);
+            }
+            controller.commitCommand(command).ifPresent(registeredIncarnation -> {
+                ClusterMetadata current = controller.getMetadata();
+                cluster.getNetwork()
+                        .sendMessage(
+                                SimulatedController.ADDRESS, name, () -> startHost(registeredIncarnation, current));
+            });
+        });
+        scheduler.scheduleEvent(MAINTENANCE_MILLIS, () -> registerNode(processId));
     }
 
     private void startHost(long registeredIncarnation, ClusterMetadata current) {
         if (host == null && isRunning()) {
             incarnation = registeredIncarnation;
             node.setDiskIncarnation(registeredIncarnation);
+            recordPositionInMemory();
             host = new ShardHost(
                     new HostConfig(
                             node.getName(),
@@ -239,6 +242,10 @@ public final class NodeProcess {
                     ports.toHostPorts());
             receiveMetadata(current);
         }
+    }
+
+    private void recordPositionInMemory() {
+        node.setMemoryRecord(new Command.RecordFinalPosition(node.getName(), incarnation, diskId, reportedPosition));
     }
 
     private void checkCopies(ShardHost target) {
@@ -270,6 +277,7 @@ public final class NodeProcess {
                     target.onLogSynced(syncMillis);
                     long position = storage.commitLog();
                     reportedPosition = position;
+                    recordPositionInMemory();
                     scheduler.scheduleEvent(
                             scheduler.getRandom().nextInt(2), () -> runStep(() -> target.onLogDurable(position)));
                 }));

@@ -157,6 +157,20 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     }
 
     @Override
+    public void fetchLatestMetadata(Consumer<ClusterMetadata> callback) {
+        cluster.getNetwork().sendMessage(node.getName(), SimulatedController.ADDRESS, () -> {
+            if (cluster.getController().hasQuorum()) {
+                ClusterMetadata metadata = cluster.getController().getMetadata();
+                cluster.getNetwork()
+                        .sendMessage(
+                                SimulatedController.ADDRESS,
+                                node.getName(),
+                                () -> process.runStep(() -> callback.accept(metadata)));
+            }
+        });
+    }
+
+    @Override
     public long getMonotonicMillis() {
         return scheduler.getNowMillis();
     }

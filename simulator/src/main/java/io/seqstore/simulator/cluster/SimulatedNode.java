@@ -29,6 +29,9 @@ public final class SimulatedNode {
     private long diskIncarnation;
     private int startCount;
 
+    /** The record in {@code path.runtime}. */
+    private Command.@Nullable RecordFinalPosition memoryRecord;
+
     private @Nullable NodeProcess process;
     private long highestDurablePosition;
     private boolean lostWrites;
@@ -105,7 +108,13 @@ public final class SimulatedNode {
         endProcess("loses power");
         cluster.getCoverage().countState(Coverage.State.POWER_LOSS);
         lostWrites = true;
+        clearMemory();
         disk = disk.copyAfterPowerLoss(scheduler.getRandom());
+    }
+
+    /** Erases what outlives a process but not a reboot. */
+    public void clearMemory() {
+        memoryRecord = null;
     }
 
     /** Hands off and leaves the in-sync sets, as on SIGTERM, then exits. */
@@ -114,7 +123,15 @@ public final class SimulatedNode {
         stopping.markStopping();
         Runnable exit = () -> {
             if (stopping.equals(process)) {
+                Command finalPosition = memoryRecord;
                 killProcess();
+                if (finalPosition != null) {
+                    cluster.getNetwork()
+                            .sendAtMostOnce(
+                                    name,
+                                    SimulatedController.ADDRESS,
+                                    () -> cluster.getController().commitCommand(finalPosition));
+                }
             }
         };
         runOnHost(host -> {
@@ -228,6 +245,14 @@ public final class SimulatedNode {
 
     public void setClockOffsetMillis(long millis) {
         clockOffsetMillis = millis;
+    }
+
+    Command.@Nullable RecordFinalPosition findMemoryRecord() {
+        return memoryRecord;
+    }
+
+    void setMemoryRecord(Command.RecordFinalPosition record) {
+        memoryRecord = record;
     }
 
     long getDiskIncarnation() {

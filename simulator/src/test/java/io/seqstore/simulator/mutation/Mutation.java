@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 enum Mutation {
     ACKNOWLEDGE_BEFORE_FSYNC(
             "log/CopyLog",
-            "pendingSyncs.add(new PendingSync(appendedPosition, term, fromSeqNo, toSeqNo, -1));",
+            "pendingSyncs.add(new PendingSync(appendedPosition, term, reconciledTerm, fromSeqNo, toSeqNo, -1));",
             "durableSlots.addRange(fromSeqNo, toSeqNo);"),
     ACKNOWLEDGE_WITHOUT_REPLICAS("primary/ReplicationGroup", "peer.isRequired() && !slots.isEmpty()", "false"),
     NO_FENCING("OpenCopy", "isInstalling() || message.term() < log.getTerm()", "isInstalling()"),
@@ -135,7 +135,7 @@ enum Mutation {
             "primary/PeerSession",
             "report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())",
             "false",
-            "RestartScenarioTest#conflictIsReportedIfBothHistoriesFilledTheSameSlotsAfterAFailover"),
+            "HistoryConflictScenarioTest#shardStopsAnsweringIfBothHistoriesFilledTheSameSlotsAfterAFailover"),
     KEEP_CORRUPT_FORCED_PRIMARY(
             "LocalShard",
             "shard.historyId() > log.getHistoryId()",

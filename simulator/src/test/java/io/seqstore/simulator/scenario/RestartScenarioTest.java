@@ -45,7 +45,7 @@ class RestartScenarioTest extends Scenario {
 
     @Test
     void oldDiskImageIsNeitherPromotedNorRead() {
-        restartAloneFromOldImage(true);
+        restartAloneFromOldImage();
         assertThat(getStatus(replicaA).primary()).isFalse();
         assertThat(awaitFailure(sendGet(replicaA, "a")).getStatus()).isEqualTo(503);
 
@@ -90,54 +90,19 @@ class RestartScenarioTest extends Scenario {
         network.stopHolding();
         // The first image stands for a disk that lost the unacknowledged batch with its power.
         replicaA.restoreDiskImage(false);
-        List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
+        primary.eraseDisk();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
         scheduler.runFor(20_000);
         network.unblockAllLinks();
         long seqNo = indexDocument("a").getSeqNo(0);
 
-        replicaB.cutPower();
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
         replicaA.restoreDiskImage(true);
         replicaA.startProcess();
         scheduler.runFor(20_000);
         assertThat(getStatus(replicaA).primary()).isFalse();
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         assertSeqNoOnAllCopies("a", seqNo);
-    }
-
-    @Test
-    void copyRefusesToChangeStableSlotsAfterAnUndetectedOldImage() {
-        cluster.getModel(shardId).abandonHistory();
-        restartAloneFromOldImage(false);
-        replicaB.startProcess();
-        replicaB.getProcess().expectFailures();
-        scheduler.runFor(20_000);
-
-        assertThat(getStatus(replicaB).failure()).contains("history conflict");
-        assertThat(getStatus(replicaB).globalCheckpoint()).isEqualTo(1);
-        assertThat(isInSyncSet(replicaB)).isFalse();
-    }
-
-    @Test
-    void conflictIsReportedIfBothHistoriesFilledTheSameSlotsAfterAFailover() {
-        cluster.getModel(shardId).abandonHistory();
-        indexDocument("a");
-        replicaA.saveDiskImage();
-        promoteCopy(replicaB);
-        long seqNo = indexDocument("lost").getSeqNo(0);
-        scheduler.runFor(1_000);
-        cluster.getNodes().forEach(SimulatedNode::cutPower);
-        replicaA.restoreDiskImage(false);
-        primary.eraseDisk();
-        List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
-        scheduler.runFor(20_000);
-        assertThat(indexDocument("other").getSeqNo(0)).isEqualTo(seqNo);
-
-        replicaB.startProcess();
-        replicaB.getProcess().expectFailures();
-        scheduler.runFor(20_000);
-        assertThat(getStatus(replicaB).failure()).contains("history conflict");
-        assertThat(getStatus(replicaB).globalCheckpoint()).isEqualTo(seqNo);
-        assertThat(isInSyncSet(replicaB)).isFalse();
     }
 
     @Test
@@ -199,13 +164,13 @@ class RestartScenarioTest extends Scenario {
         assertThat(getStatus(primary).recovery().mode()).isEqualTo(RecoveryStatus.Mode.FILES);
     }
 
-    private void restartAloneFromOldImage(boolean detectable) {
+    private void restartAloneFromOldImage() {
         indexDocument("a");
         replicaA.saveDiskImage();
         indexDocument("a");
         scheduler.runFor(1_000);
         cluster.getNodes().forEach(SimulatedNode::cutPower);
-        replicaA.restoreDiskImage(detectable);
+        replicaA.restoreDiskImage(true);
         replicaA.startProcess();
         scheduler.runFor(20_000);
     }

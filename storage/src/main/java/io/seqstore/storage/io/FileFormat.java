@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  */
 public enum FileFormat {
     WAL_CONTROL("SQWC", 1),
-    MANIFEST("SQMF", 1),
+    MANIFEST("SQMF", 2),
     SEGMENT("SQSG", 1),
     SEGMENT_INDEX("SQSI", 1),
     ID_RUN("SQID", 1),
@@ -43,7 +43,7 @@ public enum FileFormat {
     }
 
     public void verifyHeader(byte[] bytes, Path path) {
-        if (LittleEndian.getInt(bytes, 0) != magicNumber || LittleEndian.getInt(bytes, 4) != version) {
+        if (LittleEndian.getInt(bytes, 0) != magicNumber || !isReadable(LittleEndian.getInt(bytes, 4))) {
             throw new CorruptDataException(path + " has header="
                     + HexFormat.of().formatHex(bytes, 0, HEADER_BYTES) + ", expected " + this + " version " + version);
         }
@@ -62,7 +62,7 @@ public enum FileFormat {
     }
 
     /**
-     * Returns the verified body of a file from {@link #writeFile}. An intact file of another version causes an
+     * Returns the verified body of a file from {@link #writeFile}. An intact file of a later version causes an
      * {@link UnsupportedFormatException}, not a {@code CorruptDataException}, so that a downgrade never discards data.
      */
     public WireReader readFile(Disk disk, Path path) throws IOException {
@@ -78,11 +78,16 @@ public enum FileFormat {
         }
         Checksums.verifyCrc32c(bytes, 0, length, LittleEndian.getInt(bytes, length), path.toString());
         int actualVersion = LittleEndian.getInt(bytes, 4);
-        if (actualVersion != version) {
+        if (!isReadable(actualVersion)) {
             throw new UnsupportedFormatException(
-                    path + " has formatVersion=" + actualVersion + ", this release reads " + version);
+                    path + " has formatVersion=" + actualVersion + ", this release reads 1 to " + version);
         }
         verifyHeader(bytes, path);
         return new WireReader(bytes, HEADER_BYTES, length - HEADER_BYTES);
+    }
+
+    /** A later version only appends fields to the body. */
+    private boolean isReadable(int fileVersion) {
+        return fileVersion >= 1 && fileVersion <= version;
     }
 }

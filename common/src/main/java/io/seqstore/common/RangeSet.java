@@ -1,10 +1,11 @@
-package io.seqstore.replication.range;
+package io.seqstore.common;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Arrays;
 import java.util.StringJoiner;
 import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of sequence numbers as sorted, disjoint, non-adjacent inclusive ranges. It is the gap tracker: its size follows
@@ -181,6 +182,17 @@ public final class RangeSet {
     private void setRange(int rangeIndex, long from, long to) {
         bounds[2 * rangeIndex] = from;
         bounds[2 * rangeIndex + 1] = to;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RangeSet set
+                && Arrays.equals(bounds, 0, 2 * rangeCount, set.bounds, 0, 2 * set.rangeCount);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(Arrays.copyOf(bounds, 2 * rangeCount));
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.seqstore.replication.range;
+package io.seqstore.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,81 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.controller.state.Command;
+import io.seqstore.simulator.cluster.SimulatedController;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every candidate's disk is erased or an undetected old image, so only a copy that is out of sync can reveal the loss. */
+class HistoryConflictScenarioTest extends Scenario {
+    @Test
+    void shardStopsAnsweringWhenACopyHasStableOperationsThatThePrimaryVoided() {
+        indexDocument("a");
+        replicaA.saveDiskImage();
+        long seqNo = indexDocument("a").getSeqNo(0);
+        promoteImageWithoutReplicaB();
+
+        assertConflictStopsShard("a", seqNo);
+    }
+
+    @Test
+    void shardStopsAnsweringIfBothHistoriesFilledTheSameSlotsAfterAFailover() {
+        indexDocument("a");
+        replicaA.saveDiskImage();
+        promoteCopy(replicaA);
+        long seqNo = indexDocument("lost").getSeqNo(0);
+        promoteImageWithoutReplicaB();
+        assertThat(indexDocument("other").getSeqNo(0)).isEqualTo(seqNo);
+
+        assertConflictStopsShard("lost", seqNo);
+    }
+
+    @Test
+    void shardStopsAnsweringWhenACopyHasStableVoidsBeyondThePrimary() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        replicaA.saveDiskImage();
+        for (SimulatedNode successor : List.of(replicaA, primary)) {
+            promoteCopy(successor);
+            cluster.runUntilConverged();
+        }
+        promoteImageWithoutReplicaB();
+
+        assertConflictStopsShard("a", seqNo);
+    }
+
+    private void promoteImageWithoutReplicaB() {
+        scheduler.runFor(1_000);
+        stopAndAwaitRemoval(replicaB);
+        cluster.getModel(shardId).abandonHistory();
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        replicaA.restoreDiskImage(false);
+        primary.eraseDisk();
+        List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
+        scheduler.runFor(5_000);
+        assertThat(getStatus(replicaA).primary()).isTrue();
+    }
+
+    private void assertConflictStopsShard(String id, long seqNo) {
+        network.blockLink(replicaA.getName(), SimulatedController.ADDRESS);
+        replicaB.startProcess();
+        scheduler.runFor(500);
+        assertThat(awaitFailure(sendGet(replicaA, id)).getStatus()).isEqualTo(503);
+        assertThat(awaitFailure(startWrite(WriteAction.INDEX, "b")).getStatus()).isEqualTo(503);
+        network.unblockAllLinks();
+        scheduler.runFor(5_000);
+        assertThat(getShard().conflictNode()).isEqualTo(replicaB.getName());
+
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
+        List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
+        scheduler.runFor(20_000);
+        assertThat(getShard().primaryNode()).isNull();
+
+        replicaB.startProcess();
+        scheduler.runFor(500);
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
+        assertSeqNoOnAllCopies(id, seqNo);
+    }
+}

@@ -8,7 +8,9 @@ import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,23 +77,25 @@ final class StatusCommand implements Callable<Integer> {
                 overview.path("documents").asLong(),
                 overview.path("writes_per_second").asLong());
         JsonNode nodes = overview.path("nodes");
+        printReleases(overview);
         List<JsonNode> listedNodes = nodes.valueStream()
                 .filter(node -> nodes.size() <= MAX_LISTED_LIVE_NODES
                         || !node.path("state").asText().equals("live"))
                 .toList();
         printLine(
-                "%-20s %-12s %-11s %7s %10s %10s %11s",
-                "NODE", "RACK", "STATE", "COPIES", "WRITES/S", "LAG", "STORE MiB");
+                "%-20s %-12s %-11s %7s %10s %10s %11s  %s",
+                "NODE", "RACK", "STATE", "COPIES", "WRITES/S", "LAG", "STORE MiB", "RELEASE");
         for (JsonNode node : listedNodes) {
             printLine(
-                    "%-20s %-12s %-11s %7d %,10d %,10d %,11d",
+                    "%-20s %-12s %-11s %7d %,10d %,10d %,11d  %s",
                     node.path("name").asText(),
                     node.path("rack").asText(),
                     node.path("state").asText(),
                     node.path("copies").asLong(),
                     node.path("writes_per_second").asLong(),
                     node.path("checkpoint_lag").asLong(),
-                    node.path("store_bytes").asLong() >> 20);
+                    node.path("store_bytes").asLong() >> 20,
+                    node.path("release").asText());
         }
         if (listedNodes.size() < nodes.size()) {
             printLine("and %d live nodes", nodes.size() - listedNodes.size());
@@ -107,6 +111,24 @@ final class StatusCommand implements Callable<Integer> {
                     recovery.path("operations").asLong(),
                     recovery.path("file_bytes").asLong());
         }
+    }
+
+    private static void printReleases(JsonNode overview) {
+        int clusterLevel = overview.path("feature_level").asInt();
+        int finalizableLevel = overview.path("finalizable_level").asInt();
+        printLine(
+                "feature level %d%s",
+                clusterLevel,
+                finalizableLevel > clusterLevel ? "; level " + finalizableLevel + " can be finalized" : "");
+        overview.path("nodes")
+                .valueStream()
+                .map(node -> "release %s, feature levels %d to %d"
+                        .formatted(
+                                node.path("release").asText(),
+                                node.path("min_feature_level").asInt(),
+                                node.path("max_feature_level").asInt()))
+                .collect(Collectors.groupingBy(release -> release, TreeMap::new, Collectors.counting()))
+                .forEach((release, nodeCount) -> printLine("%,d nodes on %s", nodeCount, release));
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency of this module.

@@ -1,6 +1,7 @@
 package io.seqstore.common.metadata;
 
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.Release;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
@@ -16,7 +17,20 @@ public record NodeDescriptor(
         Endpoint transportEndpoint,
         Endpoint httpEndpoint,
         boolean hasControllerRole,
-        boolean hasDataRole) {
+        boolean hasDataRole,
+        Release release) {
+    /** Describes a process of this build. */
+    public NodeDescriptor(
+            String name,
+            String rack,
+            String hostId,
+            Endpoint transportEndpoint,
+            Endpoint httpEndpoint,
+            boolean hasControllerRole,
+            boolean hasDataRole) {
+        this(name, rack, hostId, transportEndpoint, httpEndpoint, hasControllerRole, hasDataRole, Release.CURRENT);
+    }
+
     public static NodeDescriptor readFrom(WireReader reader) {
         return reader.readRecord(NodeDescriptor::readFields);
     }
@@ -29,7 +43,8 @@ public record NodeDescriptor(
                 reader.readEndpoint(),
                 reader.readEndpoint(),
                 reader.readBoolean(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                Release.readFrom(reader));
     }
 
     public void writeTo(WireWriter writer) {
@@ -40,5 +55,6 @@ public record NodeDescriptor(
         writer.writeString(name).writeString(rack).writeString(hostId);
         writer.writeEndpoint(transportEndpoint).writeEndpoint(httpEndpoint);
         writer.writeBoolean(hasControllerRole).writeBoolean(hasDataRole);
+        release.writeTo(writer);
     }
 }

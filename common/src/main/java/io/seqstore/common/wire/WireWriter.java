@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes values into a growing array. Fixed-width integers are little-endian. Not thread-safe. */
 public final class WireWriter {
+    private static final int PADDED_LENGTH_BYTES = 5;
+
     private byte[] buffer;
     private int length;
 
@@ -136,6 +138,18 @@ public final class WireWriter {
         length = lengthOffset;
         writeVarInt(fieldBytes);
         length = endOffset;
+        return this;
+    }
+
+    /** As {@link #writeRecord}, but the length is padded to five bytes, so the fields are never moved. */
+    public WireWriter writeLargeRecord(Consumer<WireWriter> encoder) {
+        int lengthOffset = reserveBytes(PADDED_LENGTH_BYTES);
+        encoder.accept(this);
+        int fieldBytes = length - lengthOffset - PADDED_LENGTH_BYTES;
+        for (int index = 0; index < PADDED_LENGTH_BYTES; index++) {
+            int continuationBit = index < PADDED_LENGTH_BYTES - 1 ? 0x80 : 0;
+            buffer[lengthOffset + index] = (byte) (((fieldBytes >>> (7 * index)) & 0x7F) | continuationBit);
+        }
         return this;
     }
 

@@ -15,8 +15,10 @@ class WireRecordTest {
             new Random(length).nextBytes(bytes);
             WireReader reader = new WireWriter(0)
                     .writeRecord(fields -> fields.writeRawBytes(bytes, 0, length))
+                    .writeLargeRecord(fields -> fields.writeRawBytes(bytes, 0, length))
                     .writeString("next")
                     .toReader();
+            assertThat(reader.readByteArray()).isEqualTo(bytes);
             assertThat(reader.readByteArray()).isEqualTo(bytes);
             assertThat(reader.readString()).isEqualTo("next");
         }

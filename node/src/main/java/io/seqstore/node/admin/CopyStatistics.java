@@ -20,6 +20,10 @@ public record CopyStatistics(
         long retainedHistoryBytes,
         DerivedIndices.Statistics searchIndex) {
     static CopyStatistics readFrom(WireReader reader) {
+        return reader.readRecord(CopyStatistics::readFields);
+    }
+
+    private static CopyStatistics readFields(WireReader reader) {
         return new CopyStatistics(
                 reader.readString(),
                 CopyStatus.readFrom(reader),
@@ -30,6 +34,10 @@ public record CopyStatistics(
     }
 
     void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         status.writeTo(writer.writeString(nodeName));
         writer.writeVarLong(documentCount).writeVarLong(storeBytes).writeVarLong(retainedHistoryBytes);
         searchIndex.writeTo(writer);

@@ -43,7 +43,7 @@ public final class GetService implements AutoCloseable {
                 MessageTypes.GET,
                 request -> getLocalDocument(request.readShardId(), request.readString(), Runnable::run)
                         .thenApply(document -> {
-                            WireWriter response = new WireWriter();
+                            WireWriter response = new WireWriter().writeBoolean(document.isPresent());
                             document.ifPresent(found -> found.writeTo(response));
                             return response;
                         }));
@@ -87,7 +87,7 @@ public final class GetService implements AutoCloseable {
                         new WireWriter().writeShardId(shardId).writeString(id),
                         ATTEMPT_TIMEOUT)
                 .thenApply(response ->
-                        response.hasRemaining() ? Optional.of(Document.readFrom(response)) : Optional.empty());
+                        response.readBoolean() ? Optional.of(Document.readFrom(response)) : Optional.empty());
     }
 
     private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id, Executor executor) {

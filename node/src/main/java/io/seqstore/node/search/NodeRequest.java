@@ -15,6 +15,10 @@ import java.util.List;
 record NodeRequest(
         long contextId, boolean reusesViews, List<ShardTarget> targets, Duration timeout, Duration viewTimeout) {
     static NodeRequest readFrom(WireReader reader) {
+        return reader.readRecord(NodeRequest::readFields);
+    }
+
+    private static NodeRequest readFields(WireReader reader) {
         return new NodeRequest(
                 reader.readLong(),
                 reader.readBoolean(),
@@ -24,8 +28,11 @@ record NodeRequest(
     }
 
     WireWriter encode() {
-        return new WireWriter()
-                .writeLong(contextId)
+        return new WireWriter().writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
+        writer.writeLong(contextId)
                 .writeBoolean(reusesViews)
                 .writeCollection(targets, ShardTarget::writeTo)
                 .writeVarLong(timeout.toMillis())

@@ -9,10 +9,18 @@ import org.jspecify.annotations.Nullable;
 /** Why a shard contributed nothing. */
 record ShardFailure(ShardTarget target, @Nullable String nodeName, StoreException error) {
     static ShardFailure readFrom(WireReader reader) {
+        return reader.readRecord(ShardFailure::readFields);
+    }
+
+    private static ShardFailure readFields(WireReader reader) {
         return new ShardFailure(ShardTarget.readFrom(reader), reader.readOptionalString(), reader.readException());
     }
 
     void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         target.writeTo(writer);
         writer.writeOptionalString(nodeName).writeException(error);
     }

@@ -12,10 +12,18 @@ public interface DerivedIndices {
         public static final Statistics EMPTY = new Statistics(0, 0, 0);
 
         public static Statistics readFrom(WireReader reader) {
+            return reader.readRecord(Statistics::readFields);
+        }
+
+        private static Statistics readFields(WireReader reader) {
             return new Statistics(reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
         }
 
         public void writeTo(WireWriter writer) {
+            writer.writeRecord(this::writeFields);
+        }
+
+        private void writeFields(WireWriter writer) {
             writer.writeVarLong(storeBytes).writeVarLong(backlogOperationCount).writeVarInt(runningMergeCount);
         }
     }

@@ -18,13 +18,14 @@ public record NodePressure(int backlogPercent, @Nullable String floodStageReason
     public static final int DELAY_THRESHOLD_PERCENT = 50;
 
     static NodePressure readFrom(WireReader reader) {
-        return new NodePressure(reader.readVarInt(), reader.readOptionalString(), reader.readBoolean());
+        return reader.readRecord(
+                fields -> new NodePressure(fields.readVarInt(), fields.readOptionalString(), fields.readBoolean()));
     }
 
     WireWriter writeTo(WireWriter writer) {
-        return writer.writeVarInt(backlogPercent)
+        return writer.writeRecord(fields -> fields.writeVarInt(backlogPercent)
                 .writeOptionalString(floodStageReason)
-                .writeBoolean(cpuStarved);
+                .writeBoolean(cpuStarved));
     }
 
     boolean isElevated() {

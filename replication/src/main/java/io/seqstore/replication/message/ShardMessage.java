@@ -13,6 +13,10 @@ import io.seqstore.common.wire.WireWriter;
 public record ShardMessage(ShardId shardId, long term, long replicaIncarnation, long sessionId, Payload payload) {
     /** Verifies the checksums of batches, which share the reader's array. */
     public static ShardMessage readFrom(WireReader reader) {
+        return reader.readRecord(ShardMessage::readFields);
+    }
+
+    private static ShardMessage readFields(WireReader reader) {
         return new ShardMessage(
                 reader.readShardId(),
                 reader.readVarLong(),
@@ -22,6 +26,10 @@ public record ShardMessage(ShardId shardId, long term, long replicaIncarnation, 
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeLargeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeShardId(shardId)
                 .writeVarLong(term)
                 .writeVarLong(replicaIncarnation)

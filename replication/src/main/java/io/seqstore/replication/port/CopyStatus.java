@@ -26,6 +26,10 @@ public record CopyStatus(
         @Nullable RecoveryStatus recovery,
         @Nullable String failure) {
     public static CopyStatus readFrom(WireReader reader) {
+        return reader.readRecord(CopyStatus::readFields);
+    }
+
+    private static CopyStatus readFields(WireReader reader) {
         return new CopyStatus(
                 reader.readShardId(),
                 reader.readLong(),
@@ -43,6 +47,10 @@ public record CopyStatus(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeShardId(shardId).writeLong(copyId).writeLong(historyId);
         writer.writeBoolean(primary).writeBoolean(inSync).writeVarLong(term);
         writer.writeSignedVarLong(maxSeqNo).writeSignedVarLong(localCheckpoint);

@@ -37,6 +37,10 @@ public record RecoveryStatus(
     }
 
     public static RecoveryStatus readFrom(WireReader reader) {
+        return reader.readRecord(RecoveryStatus::readFields);
+    }
+
+    private static RecoveryStatus readFields(WireReader reader) {
         return new RecoveryStatus(
                 reader.readEnum(Mode.values()),
                 reader.readEnum(Stage.values()),
@@ -54,6 +58,10 @@ public record RecoveryStatus(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeEnum(mode).writeEnum(stage).writeString(reason).writeString(sourceNode);
         writer.writeSignedVarLong(startMillis).writeVarLong(durationMillis);
         writer.writeVarLong(keptOperationCount).writeVarLong(rolledBackOperationCount);

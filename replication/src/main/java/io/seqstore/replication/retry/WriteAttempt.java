@@ -14,10 +14,18 @@ public record WriteAttempt(long term, int number, long firstUncertainTerm) {
     public static final long NO_TERM = 0;
 
     public static WriteAttempt readFrom(WireReader reader) {
+        return reader.readRecord(WriteAttempt::readFields);
+    }
+
+    private static WriteAttempt readFields(WireReader reader) {
         return new WriteAttempt(reader.readVarLong(), reader.readVarInt(), reader.readVarLong());
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeVarLong(term).writeVarInt(number).writeVarLong(firstUncertainTerm);
     }
 

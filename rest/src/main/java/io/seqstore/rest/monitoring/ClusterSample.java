@@ -8,6 +8,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -58,6 +59,8 @@ final class ClusterSample {
         ObjectNode overview = Json.MAPPER.createObjectNode().put("status", formatConstant(health.status()));
         overview.put("in_sync_copies", health.activeShards())
                 .put("copies", health.activeShards() + health.initializingShards() + health.unassignedShards());
+        overview.put("feature_level", FeatureLevels.getClusterLevel(metadata))
+                .put("finalizable_level", FeatureLevels.getFinalizableLevel(metadata));
         addTotals(overview, copies, previous);
         addUncountedShards(overview, metadata.getShards());
         addUnhealthyShards(overview.putArray("unhealthy_shards"));
@@ -140,6 +143,9 @@ final class ClusterSample {
             ObjectNode row = output.addObject()
                     .put("name", node.name())
                     .put("rack", node.rack())
+                    .put("release", node.descriptor().release().version())
+                    .put("min_feature_level", node.descriptor().release().minFeatureLevel())
+                    .put("max_feature_level", node.descriptor().release().maxFeatureLevel())
                     .put("since", node.stateSinceMillis())
                     .put("copies", nodeCopies.size());
             row.put(

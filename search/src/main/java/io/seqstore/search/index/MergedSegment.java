@@ -10,10 +10,18 @@ import io.seqstore.common.wire.WireWriter;
  */
 public record MergedSegment(SegmentFile file, long minimumSeqNo) {
     public static MergedSegment readFrom(WireReader reader) {
+        return reader.readRecord(MergedSegment::readFields);
+    }
+
+    private static MergedSegment readFields(WireReader reader) {
         return new MergedSegment(SegmentFile.readFrom(reader), reader.readVarLong());
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         file.writeTo(writer);
         writer.writeVarLong(minimumSeqNo);
     }

@@ -12,10 +12,18 @@ public record SegmentFile(SegmentInfo info, int sizeBytes) {
     }
 
     static SegmentFile readFrom(WireReader reader) {
+        return reader.readRecord(SegmentFile::readFields);
+    }
+
+    private static SegmentFile readFields(WireReader reader) {
         return new SegmentFile(SegmentInfo.readFrom(reader), reader.readVarInt());
     }
 
     void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         info.writeTo(writer);
         writer.writeVarInt(sizeBytes);
     }

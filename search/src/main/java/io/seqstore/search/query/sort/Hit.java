@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public record Hit(
         int shardIndex, int document, float score, @Nullable TypedValue[] sortValues) {
     public static Hit readFrom(WireReader reader) {
+        return reader.readRecord(Hit::readFields);
+    }
+
+    private static Hit readFields(WireReader reader) {
         @Nullable TypedValue[] values = new TypedValue[reader.readVarInt()];
         for (int index = 0; index < values.length; index++) {
             values[index] = TypedValue.readOptional(reader);
@@ -24,6 +28,10 @@ public record Hit(
     }
 
     public void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
+
+    private void writeFields(WireWriter writer) {
         writer.writeVarInt(sortValues.length);
         for (TypedValue value : sortValues) {
             TypedValue.writeOptional(value, writer);

@@ -1,5 +1,7 @@
 package io.seqstore.common;
 
+import java.util.List;
+
 /** Name patterns in which {@code *} matches any run of characters, as in index and field patterns. */
 public final class Wildcards {
     private Wildcards() {}
@@ -12,6 +14,19 @@ public final class Wildcards {
         for (String pattern : patterns) {
             if (matches(pattern, name)) {
                 return true;
+            }
+        }
+        return false;
+    }
+
+    /** Applies a list of names, patterns, {@code _all} and {@code -exclusions} in order: the last element that matches decides. */
+    public static boolean isSelected(List<String> nameList, String name) {
+        for (String element : nameList.reversed()) {
+            if (element.equals("_all") || matches(element, name)) {
+                return true;
+            }
+            if (element.startsWith("-") && matches(element.substring(1), name)) {
+                return false;
             }
         }
         return false;

@@ -135,10 +135,9 @@ public final class Server implements AutoCloseable {
 
     /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */
     private RequestFilter requireMembership(RequestFilter next) {
-        return (request, privilege) -> switch (privilege) {
-            case READ, WRITE, ADMIN -> waitForMembership().thenCompose(joined -> next.authenticate(request, privilege));
-            default -> next.authenticate(request, privilege);
-        };
+        return (request, privilege) -> privilege.isIndexPrivilege()
+                ? waitForMembership().thenCompose(joined -> next.authenticate(request, privilege))
+                : next.authenticate(request, privilege);
     }
 
     private CompletableFuture<?> waitForMembership() {

@@ -28,6 +28,7 @@ final class RandomWorkload {
     private final double conditionProbability;
     private final double externalVersionProbability;
     private final int maxBurstSize;
+    private final AliasMoves aliasMoves;
     private final Map<ShardId, LastWrite> lastWrites = new HashMap<>();
 
     private record LastWrite(String id, long seqNo, long term, long version) {}
@@ -44,6 +45,7 @@ final class RandomWorkload {
         conditionProbability = scheduler.drawElement(List.of(0.0, 0.3));
         externalVersionProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.5));
         maxBurstSize = scheduler.drawElement(List.of(2, 5, 10));
+        aliasMoves = new AliasMoves(cluster);
     }
 
     /** Schedules a few requests within the next {@code spanMillis}. */
@@ -68,7 +70,7 @@ final class RandomWorkload {
                         Stream.generate(() -> drawItem(shardId))
                                 .limit(itemCount)
                                 .toList());
-        cluster.getClient().sendWrite(shardId, request).addSuccessListener(results -> {
+        aliasMoves.sendWrite(shardId, request).addSuccessListener(results -> {
             if (results.getOutcome(0) != WriteOutcome.FAILED && results.getSeqNo(0) >= 0) {
                 lastWrites.put(
                         shardId,

@@ -7,7 +7,11 @@ import java.util.List;
 
 /** The immutable items that a coordinator sends to one primary. Item {@code i} has source {@code i}; a delete's is empty. */
 public final class WriteRequest {
+    /** The alias epoch of a request that names its index directly. It exceeds every other epoch. */
+    public static final long NO_ALIAS = Long.MAX_VALUE;
+
     private final RequestId requestId;
+    private final long aliasEpoch;
     private final SourceBlocks sources;
 
     /** Empty if no item has an id or a routing. */
@@ -16,7 +20,7 @@ public final class WriteRequest {
     private final boolean hasExplicitId;
     private final boolean hasRouting;
 
-    private WriteRequest(RequestId requestId, List<WriteItem> items, SourceBlocks sources) {
+    private WriteRequest(RequestId requestId, long aliasEpoch, List<WriteItem> items, SourceBlocks sources) {
         boolean foundId = false;
         boolean foundRouting = false;
         for (WriteItem item : items) {
@@ -24,6 +28,7 @@ public final class WriteRequest {
             foundRouting |= item.routing() != null;
         }
         this.requestId = requestId;
+        this.aliasEpoch = aliasEpoch;
         this.sources = sources;
         this.hasExplicitId = foundId;
         this.hasRouting = foundRouting;
@@ -33,17 +38,30 @@ public final class WriteRequest {
     /** Verifies the block checksums. The result shares the reader's array. */
     public static WriteRequest readFrom(WireReader reader) {
         return new WriteRequest(
-                RequestId.readFrom(reader), reader.readList(WriteItem::readFrom), SourceBlocks.readFrom(reader));
+                RequestId.readFrom(reader),
+                reader.readLong(),
+                reader.readList(WriteItem::readFrom),
+                SourceBlocks.readFrom(reader));
     }
 
     public void writeTo(WireWriter writer) {
         requestId.writeTo(writer);
+        writer.writeLong(aliasEpoch);
         writer.writeCollection(items, WriteItem::writeTo);
         sources.writeTo(writer);
     }
 
     public RequestId getRequestId() {
         return requestId;
+    }
+
+    /** Returns the index's alias epoch in the metadata from which the coordinator resolved an alias, or {@link #NO_ALIAS}. */
+    public long getAliasEpoch() {
+        return aliasEpoch;
+    }
+
+    public WriteRequest withAliasEpoch(long epoch) {
+        return epoch == aliasEpoch ? this : new WriteRequest(requestId, epoch, items, sources);
     }
 
     public int getItemCount() {
@@ -105,7 +123,7 @@ public final class WriteRequest {
         }
 
         public WriteRequest build(RequestId requestId) {
-            WriteRequest request = new WriteRequest(requestId, items, sources.build());
+            WriteRequest request = new WriteRequest(requestId, NO_ALIAS, items, sources.build());
             items.clear();
             return request;
         }

@@ -19,6 +19,17 @@ public final class WriteResults {
     private final long[] terms;
     private final long[] versions;
     private final Map<Integer, StoreException> failures = new TreeMap<>();
+    private CopyCounts copyCounts = CopyCounts.NONE;
+
+    /**
+     * The copies of the shard when its primary acknowledged the request.
+     *
+     * @param inSyncCount the copies that have fsynced every stored item
+     */
+    public record CopyCounts(int totalCount, int inSyncCount) {
+        /** No primary has acknowledged the request. */
+        public static final CopyCounts NONE = new CopyCounts(0, 0);
+    }
 
     /** Every item must be set before the results are read. */
     public WriteResults(int itemCount) {
@@ -50,6 +61,7 @@ public final class WriteResults {
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
             results.failures.put(reader.readVarInt(), reader.readException());
         }
+        results.copyCounts = new CopyCounts(reader.readVarInt(), reader.readVarInt());
         return results;
     }
 
@@ -60,6 +72,15 @@ public final class WriteResults {
         }
         writer.writeVarInt(failures.size());
         failures.forEach((itemIndex, failure) -> writer.writeVarInt(itemIndex).writeException(failure));
+        writer.writeVarInt(copyCounts.totalCount).writeVarInt(copyCounts.inSyncCount);
+    }
+
+    public CopyCounts getCopyCounts() {
+        return copyCounts;
+    }
+
+    public void setCopyCounts(CopyCounts counts) {
+        copyCounts = counts;
     }
 
     public void setResult(int itemIndex, WriteOutcome outcome, long seqNo, long term, long version) {

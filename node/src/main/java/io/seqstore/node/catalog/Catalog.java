@@ -1,12 +1,10 @@
 package io.seqstore.node.catalog;
 
-import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
-import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
@@ -25,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves names to indices against current metadata, and creates missing write targets. Thread-safe. */
 public final class Catalog {
-    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
     private final MetadataAccess metadataAccess;
+    private final AliasMoves aliasMoves;
     private final IndexDefinition defaults;
     private final Map<String, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
 
@@ -36,6 +34,7 @@ public final class Catalog {
 
     public Catalog(Settings settings, ControllerClient controller, Transport transport) {
         metadataAccess = new MetadataAccess(controller, transport);
+        aliasMoves = new AliasMoves(metadataAccess);
         defaults = settings.get(NodeSettings.CLUSTER_CONTROLLERS).isEmpty()
                 ? IndexDefinition.EMPTY.withSetting(IndexSettings.NUMBER_OF_REPLICAS.key(), 0)
                 : IndexDefinition.EMPTY;
@@ -75,6 +74,20 @@ public final class Catalog {
                 : metadata.getIndex(group.requireWriteMember(name).indexName());
     }
 
+    /** As {@link #findWriteIndex(ClusterMetadata, String)}, but first throws a 403 that names only {@code name}. */
+    public static @Nullable IndexMetadata findWriteIndex(
+            ClusterMetadata metadata, String name, Predicate<String> isAllowed) {
+        IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
+        IndexGroup.Member member = group == null ? null : group.findWriteMember();
+        IndexResolver.checkAuthorization(isAllowed, member == null ? name : member.indexName(), name);
+        return findWriteIndex(metadata, name);
+    }
+
+    /** Returns {@code metadata} once no index that has lost the alias {@code name} accepts writes through it. */
+    public CompletableFuture<ClusterMetadata> confirmAliasMove(ClusterMetadata metadata, String name) {
+        return aliasMoves.confirmMove(metadata, name).thenApply(_ -> metadata);
+    }
+
     /** Creates an index or data stream, as the templates say, unless the name is in use. Concurrent calls share one attempt. */
     public CompletableFuture<ClusterMetadata> createWriteTarget(String name) {
         Consumer<IndexPlanner> creation = planner -> {
@@ -97,48 +110,26 @@ public final class Catalog {
         return commitPlan(plan, /* acceptsDataLoss= */ false);
     }
 
-    /** With {@code acceptsDataLoss}, deletes an index even if copies that do not answer may still accept writes */
+    /** With {@code acceptsDataLoss}, deletes an index or moves an alias even if copies that do not answer may still accept writes */
     public ClusterMetadata commitPlan(Consumer<IndexPlanner> plan, boolean acceptsDataLoss) {
+        Set<String> changedNames = new HashSet<>();
         Function<ClusterMetadata, List<MetadataChange>> transaction = metadata -> {
             IndexPlanner planner = new IndexPlanner(
                     metadata,
                     defaults,
                     () -> metadataAccess.sampleClocksMillis().getMax());
             plan.accept(planner);
-            return planner.buildTransaction();
+            List<MetadataChange> changes = planner.buildTransaction();
+            Map<String, AliasMoves.Move> moves = planner.listAliasMoves();
+            changedNames.addAll(moves.keySet());
+            changes.addAll(aliasMoves.prepareMoves(metadata, moves, acceptsDataLoss));
+            return changes;
         };
-        return acceptsDataLoss
+        ClusterMetadata committed = acceptsDataLoss
                 ? metadataAccess.commitChanges(transaction)
                 : new DeletionFence(metadataAccess).commitChanges(transaction);
-    }
-
-    /**
-     * Blocks until the primary of each of {@code shardIds} has the local metadata. Returns false after {@code timeout},
-     * or if a started shard has no primary, because its previous one may be cut off and still accept writes.
-     */
-    public boolean waitForPrimaries(List<ShardId> shardIds, Duration timeout) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        do {
-            ClusterMetadata metadata = metadataAccess.getMetadata();
-            Set<String> primaryNodes = new HashSet<>();
-            for (ShardId shardId : shardIds) {
-                ShardMetadata shard = metadata.findShard(shardId);
-                if (shard != null && shard.primaryTerm() > 0) {
-                    if (shard.primaryNode() == null) {
-                        return false;
-                    }
-                    primaryNodes.add(shard.primaryNode());
-                }
-            }
-            // A primary that knows of its own promotion has also fenced its predecessor.
-            if (metadataAccess
-                    .findNodesWithVersion(primaryNodes, metadata.getVersion())
-                    .equals(primaryNodes)) {
-                return true;
-            }
-            metadataAccess.waitUntil(next -> next.getVersion() > metadata.getVersion(), RETRY_INTERVAL);
-        } while (System.nanoTime() - deadlineNanos < 0);
-        return false;
+        aliasMoves.completeMoves(committed, changedNames);
+        return committed;
     }
 
     /** Blocks until every shard of the index accepts writes and has {@code minimumCopies} started copies, or all of them. */

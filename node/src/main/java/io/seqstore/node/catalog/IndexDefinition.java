@@ -8,6 +8,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Quantities;
+import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.JsonFields;
 import java.util.List;
@@ -29,9 +30,12 @@ public record IndexDefinition(
         Map<String, String> settings, List<JsonNode> mappings, Map<String, Optional<Boolean>> aliases) {
     static final IndexDefinition EMPTY = new IndexDefinition(Map.of(), List.of(), Map.of());
 
-    /** Rollover and restore rely on these settings to identify their own indices. */
+    /** Rollover, restore and alias moves keep their state in these settings. */
     private static final Set<String> INTERNAL_KEYS = Set.of(
-            RolloverService.SOURCE_INDEX_ID_KEY, IndexPlanner.PROVIDED_NAME_KEY, IndexSettings.RESTORE_SOURCE_KEY);
+            RolloverService.SOURCE_INDEX_ID_KEY,
+            IndexPlanner.PROVIDED_NAME_KEY,
+            IndexSettings.RESTORE_SOURCE_KEY,
+            AliasFence.EPOCH.key());
 
     /** Parses an object that has no other keys. */
     public static IndexDefinition parse(String owner, @Nullable JsonNode body) {

@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class IndexPlanner {
     private final List<MetadataChange> changes = new ArrayList<>();
     private final Map<String, IndexGroup> editedGroups = new TreeMap<>();
     private final Set<String> deletedIndexNames = new HashSet<>();
+    private final Set<String> rolledOverAliases = new HashSet<>();
 
     IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults, LongSupplier latestClock) {
         this.latestClock = latestClock;
@@ -49,7 +51,7 @@ public final class IndexPlanner {
         return metadata;
     }
 
-    long getLatestClockMillis() {
+    public long getLatestClockMillis() {
         return latestClock.getAsLong();
     }
 
@@ -77,11 +79,11 @@ public final class IndexPlanner {
         if (Templates.matchTemplates(metadata, name).target() == Templates.Target.INDEX) {
             throw StoreException.ofIllegalArgument("no index template with [data_stream] matches [" + name + "]");
         }
-        appendBackingIndex(name, createBackingIndex(name, 1, IndexDefinition.EMPTY));
+        appendBackingIndex(name, createBackingIndex(name, IndexDefinition.EMPTY));
     }
 
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
-    String createBackingIndex(String dataStreamName, long generation, IndexDefinition overrides) {
+    String createBackingIndex(String dataStreamName, IndexDefinition overrides) {
         IndexDefinition definition = DATA_STREAM_DEFAULTS
                 .withOverrides(
                         Templates.matchTemplates(metadata, dataStreamName).definition())
@@ -90,7 +92,12 @@ public final class IndexPlanner {
             throw StoreException.ofIllegalArgument(
                     "[aliases] are not supported on data stream [" + dataStreamName + "]");
         }
-        String name = IndexNames.formatBackingIndexName(dataStreamName, generation);
+        // A restored index can have a higher generation than the write index.
+        long lastGeneration = listBackingIndices(dataStreamName).stream()
+                .mapToLong(index -> IndexNames.parseGeneration(index.name()))
+                .max()
+                .orElse(0);
+        String name = IndexNames.formatBackingIndexName(dataStreamName, lastGeneration + 1);
         addIndex(name, definition.withSetting(IndexSettings.HIDDEN.key(), true));
         return name;
     }
@@ -122,10 +129,15 @@ public final class IndexPlanner {
 
     public void deleteDataStream(String name) {
         editedGroups.put(name, new IndexGroup(true, List.of()));
-        // Selecting by name includes the successor left by an interrupted rollover.
-        metadata.getIndices().stream()
-                .filter(index -> IndexNames.getResourceName(index.name()).equals(name))
-                .forEach(this::deleteIndex);
+        listBackingIndices(name).forEach(this::deleteIndex);
+    }
+
+    /** Selecting by name includes the successor left by an interrupted rollover. */
+    private List<IndexMetadata> listBackingIndices(String dataStreamName) {
+        return metadata.getIndices().stream()
+                .filter(index -> !index.name().equals(dataStreamName)
+                        && IndexNames.getResourceName(index.name()).equals(dataStreamName))
+                .toList();
     }
 
     public void addAlias(String providedAlias, String indexName, @Nullable Boolean isWriteIndex) {
@@ -144,19 +156,32 @@ public final class IndexPlanner {
         editedGroups.put(alias, getGroup(alias).withMember(new IndexGroup.Member(indexName, isWriteIndex)));
     }
 
-    /** Returns whether the index had an alias that matches {@code aliasPattern}. */
-    public boolean removeAliases(String aliasPattern, String indexName) {
+    /** Returns whether the index had an alias that the name list {@code aliasPatterns} selects. */
+    public boolean removeAliases(List<String> aliasPatterns, String indexName) {
         boolean isRemoved = false;
         for (String alias : IndexGroup.ENTRIES.getValues(metadata).keySet()) {
             IndexGroup group = getGroup(alias);
             if (!group.isDataStream()
-                    && Wildcards.matches(aliasPattern, alias)
+                    && Wildcards.isSelected(aliasPatterns, alias)
                     && group.findMember(indexName) != null) {
                 editedGroups.put(alias, group.withoutMember(indexName));
                 isRemoved = true;
             }
         }
         return isRemoved;
+    }
+
+    /** Makes {@code successorName} the write index of an alias. Without {@code is_write_index}, its predecessor leaves the alias. */
+    void rollOverAlias(String alias, String successorName) {
+        IndexGroup.Member previous = getGroup(alias).requireWriteMember(alias);
+        if (previous.isWriteIndex() == null) {
+            removeAliases(List.of(alias), previous.indexName());
+            addAlias(alias, successorName, null);
+        } else {
+            addAlias(alias, previous.indexName(), false);
+            addAlias(alias, successorName, true);
+            rolledOverAliases.add(alias);
+        }
     }
 
     public void addChange(MetadataChange change) {
@@ -169,6 +194,11 @@ public final class IndexPlanner {
             transaction.add(LOCKS.createChange(metadata, "index_groups", true));
         }
         transaction.addAll(changes);
+        editedGroups.keySet().stream()
+                .flatMap(name -> listFencedIndices(name).stream())
+                .map(IndexMetadata::indexId)
+                .distinct()
+                .forEach(indexId -> transaction.add(AliasFence.createEpochChange(metadata.getIndex(indexId))));
         editedGroups.forEach((name, group) -> {
             if (group.members().stream()
                             .filter(member -> Boolean.TRUE.equals(member.isWriteIndex()))
@@ -184,6 +214,38 @@ public final class IndexPlanner {
                     metadata, name, group.members().isEmpty() ? null : group));
         });
         return transaction;
+    }
+
+    /** Returns the indices that must confirm the transaction, for each alias that it changes. */
+    Map<String, AliasMoves.Move> listAliasMoves() {
+        Map<String, AliasMoves.Move> moves = new TreeMap<>();
+        for (String name : editedGroups.keySet()) {
+            // The old index of such a rollover stays readable through the alias, so a late write to it is not hidden.
+            List<IndexMetadata> indices = rolledOverAliases.contains(name) ? List.of() : listFencedIndices(name);
+            moves.put(
+                    name,
+                    new AliasMoves.Move(
+                            indices.stream().map(IndexMetadata::indexId).toList()));
+        }
+        return moves;
+    }
+
+    /** Returns the indices that must stop accepting writes through the alias {@code name}. A deletion has its own fence. */
+    private List<IndexMetadata> listFencedIndices(String name) {
+        IndexGroup before = IndexGroup.ENTRIES.findValue(metadata, name);
+        IndexGroup after = getGroup(name);
+        if (before == null || before.isDataStream()) {
+            return List.of();
+        }
+        return before.listIndexNames().stream()
+                .filter(indexName -> !deletedIndexNames.contains(indexName))
+                .map(metadata::getIndex)
+                .filter(index -> before.hasWriteIndex(index.name())
+                        ? !after.hasWriteIndex(index.name())
+                        // The rollover did not wait for the primaries.
+                        : after.findMember(index.name()) == null
+                                && index.settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0)
+                .toList();
     }
 
     private static StoreException createAliasNameConflict(String alias) {

@@ -43,7 +43,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
     public IndexMetadata resolveSingleIndex(String name) {
         IndexMetadata index = metadata.findIndex(name);
         List<String> indexNames = index != null ? List.of(name) : listIndexNames(name);
-        checkAuthorization(isAllowed, indexNames.getFirst());
+        indexNames.forEach(indexName -> checkAuthorization(isAllowed, indexName, name));
         if (indexNames.size() > 1) {
             throw StoreException.ofIllegalArgument(
                     "[" + name + "] has " + indexNames.size() + " indices, but this request needs exactly one");
@@ -53,10 +53,14 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
 
     /** Throws a 403 unless {@code isAllowed} accepts the index, or its data stream. */
     public static void checkAuthorization(Predicate<String> isAllowed, String indexName) {
-        String resourceName = IndexNames.getResourceName(IndexNames.resolveDateMath(indexName));
-        if (!isAllowed.test(resourceName)) {
+        checkAuthorization(isAllowed, indexName, indexName);
+    }
+
+    /** The error names only {@code requestedName}, because the caller must not learn the index behind an alias. */
+    static void checkAuthorization(Predicate<String> isAllowed, String indexName, String requestedName) {
+        if (!isAllowed.test(IndexNames.getResourceName(IndexNames.resolveDateMath(indexName)))) {
             throw new StoreException(
-                    403, "security_exception", "action is unauthorized on index [" + resourceName + "]");
+                    403, "security_exception", "action is unauthorized on index [" + requestedName + "]");
         }
     }
 
@@ -75,7 +79,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                 }
                 matches.forEach(include);
             } else {
-                listIndexNames(name).forEach(indexName -> checkAuthorization(isAllowed, indexName));
+                listIndexNames(name).forEach(indexName -> checkAuthorization(isAllowed, indexName, name));
                 if (IndexNames.isInUse(metadata, name)) {
                     include.accept(name);
                 } else if (!options.ignoreUnavailable()) {

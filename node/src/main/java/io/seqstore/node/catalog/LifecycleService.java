@@ -1,5 +1,7 @@
 package io.seqstore.node.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.StoreException;
@@ -10,6 +12,9 @@ import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +30,16 @@ public final class LifecycleService implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LifecycleService.class);
     private static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
+    private static final int CONCURRENT_STEP_COUNT = 16;
     private static final Duration SHARD_START_TIMEOUT = Duration.ofSeconds(30);
 
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("lifecycle").factory());
+    /** A step can wait for shards or nodes, which must not delay the policies of other indices. */
+    private final ExecutorService stepExecutor = Executors.newFixedThreadPool(
+            CONCURRENT_STEP_COUNT, Thread.ofVirtual().name("lifecycle-step-", 0).factory());
+
+    private final Set<Long> busyIndexIds = ConcurrentHashMap.newKeySet();
     private final String nodeName;
     private final Catalog catalog;
     private final RolloverService rolloverService;
@@ -53,14 +64,27 @@ public final class LifecycleService implements AutoCloseable {
             return;
         }
         for (IndexMetadata index : metadata.getIndices()) {
-            try {
-                applyPolicy(metadata, index);
-            } catch (RuntimeException failure) {
-                LOGGER.warn(
-                        "lifecycle step for index [{}] failed and will be retried: {}",
-                        index.name(),
-                        StoreException.from(failure).getReason());
+            if (index.settings().getValues().containsKey(LifecyclePolicy.POLICY_NAME_KEY)
+                    && busyIndexIds.add(index.indexId())) {
+                stepExecutor.execute(() -> runStep(index.indexId()));
             }
+        }
+    }
+
+    private void runStep(long indexId) {
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
+        IndexMetadata index = metadata.findIndex(indexId);
+        try {
+            if (index != null) {
+                applyPolicy(metadata, index);
+            }
+        } catch (RuntimeException failure) {
+            LOGGER.warn(
+                    "lifecycle step for index [{}] failed and will be retried: {}",
+                    requireNonNull(index).name(),
+                    StoreException.from(failure).getReason());
+        } finally {
+            busyIndexIds.remove(indexId);
         }
     }
 
@@ -75,7 +99,8 @@ public final class LifecycleService implements AutoCloseable {
                             null,
                             IndexDefinition.EMPTY,
                             conditions.withDefaultMinimum(),
-                            false,
+                            /* isDryRun= */ false,
+                            /* acceptsDataLoss= */ false,
                             SHARD_START_TIMEOUT),
                     name -> true);
             if (result.isRolledOver()) {
@@ -97,6 +122,7 @@ public final class LifecycleService implements AutoCloseable {
 
     private static boolean isDeletable(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
         return findWrittenGroup(metadata, index) == null
+                && RestoreBlock.findSource(index) == null
                 && LifecyclePolicy.getPolicy(metadata, index).isExpired(index, nowMillis);
     }
 
@@ -112,5 +138,6 @@ public final class LifecycleService implements AutoCloseable {
     @Override
     public void close() {
         scheduler.shutdownNow();
+        stepExecutor.shutdownNow();
     }
 }

@@ -1,6 +1,7 @@
 package io.seqstore.node.catalog;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
@@ -8,6 +9,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.node.shard.Futures;
+import io.seqstore.replication.primary.PrimaryConfirmation;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import java.time.Duration;
@@ -34,13 +36,11 @@ public final class MetadataAccess {
 
     private static final long REPORT_FETCH_TIMEOUT_MILLIS = 500;
     private static final Duration CONFLICT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CONFIRMATION_RETRY_INTERVAL = Duration.ofMillis(200);
     private static final int SAMPLED_PEER_COUNT = 8;
-    private static final Duration ALIAS_CHECK_STEP_TIMEOUT = Duration.ofMillis(200);
 
     private final ControllerClient controller;
     private final Transport transport;
-    /** A change waits {@link #PEER_TIMEOUT} for a silent node, so that node's last check has expired by then. */
-    private final RecentCheck aliasCheck = new RecentCheck(this::checkForNewerMetadata, PEER_TIMEOUT, System::nanoTime);
 
     private record PeerState(String nodeName, long metadataVersion, long wallClockMillis) {}
 
@@ -99,25 +99,6 @@ public final class MetadataAccess {
         });
     }
 
-    /**
-     * Returns metadata for a write to an alias, which must not depend on a controller quorum. A node that was paused or
-     * cut off catches up first, or fails with status 503, if the controller or a sampled peer has a newer version.
-     */
-    public CompletableFuture<ClusterMetadata> fetchAliasWriteMetadata() {
-        return aliasCheck.requireSuccess().thenApply(_ -> getMetadata());
-    }
-
-    private CompletableFuture<ClusterMetadata> checkForNewerMetadata() {
-        CompletableFuture<ClusterMetadata> confirmed = fetchConfirmedMetadata();
-        return confirmed
-                .copy()
-                .orTimeout(ALIAS_CHECK_STEP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionallyCompose(failure -> samplePeers(ALIAS_CHECK_STEP_TIMEOUT)
-                        .thenCompose(peers -> peers.isEmpty() || hasNewerVersion(peers)
-                                ? confirmed
-                                : CompletableFuture.completedFuture(getMetadata())));
-    }
-
     private boolean hasNewerVersion(List<PeerState> peers) {
         return peers.stream()
                 .anyMatch(peer -> peer.metadataVersion > getMetadata().getVersion());
@@ -156,7 +137,10 @@ public final class MetadataAccess {
                 String type = StoreException.from(failure).getType();
                 boolean isConflict =
                         type.equals(MetadataChange.CONFLICT_TYPE) || type.equals(IndexPlanner.ALREADY_EXISTS_TYPE);
-                if (!isConflict || System.nanoTime() - deadlineNanos > 0) {
+                // The same metadata would give the same plan, and the same failure.
+                if (!isConflict
+                        || System.nanoTime() - deadlineNanos > 0
+                        || fetchConfirmedMetadata().join().getVersion() == current.getVersion()) {
                     throw failure;
                 }
             }
@@ -181,6 +165,25 @@ public final class MetadataAccess {
                 .summaryStatistics();
         clocks.accept(FaultPoints.getWallClockMillis());
         return clocks;
+    }
+
+    /** Blocks until every write to {@code shardIds} follows the local metadata. Returns false after {@code timeout}. */
+    public boolean waitForPrimaries(List<ShardId> shardIds, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        do {
+            ClusterMetadata metadata = getMetadata();
+            if (PrimaryConfirmation.isConfirmed(
+                    metadata, shardIds, nodeNames -> findNodesWithVersion(nodeNames, metadata.getVersion()))) {
+                return true;
+            }
+            if (shardIds.stream()
+                    .map(metadata::findShard)
+                    .anyMatch(shard -> shard != null && shard.primaryTerm() > 0 && shard.primaryNode() == null)) {
+                return false;
+            }
+            waitUntil(next -> next.getVersion() > metadata.getVersion(), CONFIRMATION_RETRY_INTERVAL);
+        } while (System.nanoTime() - deadlineNanos < 0);
+        return false;
     }
 
     /** Returns those of {@code nodeNames} that reach {@code minimumVersion} in time. Blocks. */

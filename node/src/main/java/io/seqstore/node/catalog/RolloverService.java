@@ -1,5 +1,7 @@
 package io.seqstore.node.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -12,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the write index of an alias or data stream in two transactions: the first creates the successor, and the second
@@ -21,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class RolloverService {
     /** Set on a successor to the id of the index that it replaces. */
     public static final String SOURCE_INDEX_ID_KEY = "index.lifecycle.rollover_source_id";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RolloverService.class);
 
     private final Catalog catalog;
     private final AdminService admin;
@@ -32,30 +38,45 @@ public final class RolloverService {
             IndexDefinition definition,
             RolloverConditions conditions,
             boolean isDryRun,
+            boolean acceptsDataLoss,
             Duration timeout) {}
 
     /** The outcome of a request. */
     public record Result(
             String oldIndexName, String newIndexName, boolean isRolledOver, Map<String, Boolean> conditions) {}
 
+    private static final class WriteIndexChangedException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+    }
+
     public RolloverService(Catalog catalog, AdminService admin) {
         this.catalog = catalog;
         this.admin = admin;
     }
 
-    /** Rolls over if the conditions hold. Blocks. */
+    /** Rolls over if the conditions hold. A request that loses against another starts again with the new write index. Blocks. */
     public Result rollOverIndex(Request request, Predicate<String> isAllowed) {
+        while (true) {
+            try {
+                return attemptRollover(request, isAllowed);
+            } catch (WriteIndexChangedException changed) {
+                LOGGER.debug("the write index of [{}] changed during its rollover", request.groupName);
+            }
+        }
+    }
+
+    private Result attemptRollover(Request request, Predicate<String> isAllowed) {
         ClusterMetadata metadata =
                 catalog.getMetadataAccess().fetchConfirmedMetadata().join();
-        IndexMetadata source = Catalog.findWriteIndex(metadata, request.groupName);
-        IndexResolver.checkAuthorization(isAllowed, source == null ? request.groupName : source.name());
+        IndexMetadata source = Catalog.findWriteIndex(metadata, request.groupName, isAllowed);
         if (source == null || source.name().equals(request.groupName)) {
             throw StoreException.ofIllegalArgument(
                     "rollover target [" + request.groupName + "] is not an alias or data stream");
         }
         String plannedName = planSuccessor(
                 new IndexPlanner(metadata, IndexDefinition.EMPTY, FaultPoints::getWallClockMillis), request, source);
-        IndexResolver.checkAuthorization(isAllowed, plannedName);
+        IndexResolver.checkAuthorization(
+                isAllowed, plannedName, requireNonNullElse(request.newIndexName, request.groupName));
         request.definition.aliases().keySet().forEach(alias -> IndexResolver.checkAuthorization(isAllowed, alias));
         RolloverConditions.Evaluation evaluation = request.conditions.evaluateIndex(
                 FaultPoints.getWallClockMillis() - source.creationTimeMillis(),
@@ -65,13 +86,14 @@ public final class RolloverService {
         }
         String successorName = findSuccessor(
                         catalog.commitPlan(planner -> planSuccessor(planner, request, source)), source)
-                .orElseThrow(() -> StoreException.ofIndexNotFound(plannedName));
+                .orElseThrow(WriteIndexChangedException::new);
         if (!catalog.waitForActiveShards(successorName, 1, request.timeout)) {
             throw StoreException.ofUnavailableShard(
                     "the shards of index [" + successorName + "] did not start within timeout="
                             + request.timeout.toMillis() + "ms; [" + source.name() + "] is still the write index");
         }
-        catalog.commitPlan(planner -> planSwitch(planner, request.groupName, source, successorName));
+        catalog.commitPlan(
+                planner -> planSwitch(planner, request.groupName, source, successorName), request.acceptsDataLoss);
         return new Result(source.name(), successorName, true, evaluation.results());
     }
 
@@ -95,8 +117,7 @@ public final class RolloverService {
                 throw StoreException.ofIllegalArgument(
                         "the new index of data stream [" + request.groupName + "] cannot be named");
             }
-            return planner.createBackingIndex(
-                    request.groupName, IndexNames.parseGeneration(source.name()) + 1, definition);
+            return planner.createBackingIndex(request.groupName, definition);
         }
         String name = request.newIndexName != null
                 ? request.newIndexName
@@ -113,27 +134,18 @@ public final class RolloverService {
     private static IndexGroup requireWriteIndex(IndexPlanner planner, String groupName, IndexMetadata source) {
         IndexGroup group = planner.getGroup(groupName);
         if (!group.hasWriteIndex(source.name()) || planner.getMetadata().findIndex(source.indexId()) == null) {
-            throw new StoreException(
-                    409,
-                    "illegal_state_exception",
-                    "the write index of [" + groupName + "] changed during the rollover");
+            throw new WriteIndexChangedException();
         }
         return group;
     }
 
     private static void planSwitch(IndexPlanner planner, String groupName, IndexMetadata source, String successorName) {
-        if (planner.getGroup(groupName).hasWriteIndex(successorName)) {
-            return;
-        }
+
         IndexGroup group = requireWriteIndex(planner, groupName, source);
         if (group.isDataStream()) {
             planner.appendBackingIndex(groupName, successorName);
-        } else if (group.requireWriteMember(groupName).isWriteIndex() == null) {
-            planner.removeAliases(groupName, source.name());
-            planner.addAlias(groupName, successorName, null);
         } else {
-            planner.addAlias(groupName, source.name(), false);
-            planner.addAlias(groupName, successorName, true);
+            planner.rollOverAlias(groupName, successorName);
         }
         long successorId = planner.getMetadata().getIndex(successorName).indexId();
         planner.addChange(new MetadataChange.UpdateSettings(successorId, Map.of(), List.of(SOURCE_INDEX_ID_KEY)));

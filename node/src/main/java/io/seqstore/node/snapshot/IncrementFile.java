@@ -18,11 +18,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes and reads an increment: a header, then stored batches as they are, with their checksums. */
 final class IncrementFile {
     static final String SUFFIX = ".batches";
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(IncrementFile.class);
     private static final int READ_BYTES = 1 << 20;
     private static final Disk DISK = new LocalDisk();
 
@@ -68,6 +71,17 @@ final class IncrementFile {
             } catch (CorruptDataException e) {
                 throw new CorruptDataException(path + " is corrupt: " + e.getReason(), e);
             }
+        }
+    }
+
+    /** Returns whether every increment of {@code shard} can be read and has its checksums. */
+    static boolean isIntact(Repository repository, Snapshot.Shard shard) {
+        try {
+            readBatches(repository, shard, _ -> {});
+            return true;
+        } catch (IOException | CorruptDataException failure) {
+            LOGGER.warn("an earlier snapshot is damaged, so its shard is copied in full: {}", failure.toString());
+            return false;
         }
     }
 

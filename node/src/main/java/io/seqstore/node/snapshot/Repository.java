@@ -1,5 +1,6 @@
 package io.seqstore.node.snapshot;
 
+import io.seqstore.common.FileLookups;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.storage.io.DirectoryLock;
@@ -7,18 +8,25 @@ import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A directory that every node can reach: {@code snapshots/NAME} describes a snapshot, and {@code increments/} holds the data. Blocks. */
 public final class Repository {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
     private static final Pattern VALID_NAME = Pattern.compile("[a-z0-9][a-z0-9_.+-]{0,199}");
     private static final String SNAPSHOT_SUFFIX = ".snapshot";
     private static final Disk DISK = new LocalDisk();
@@ -31,6 +39,9 @@ public final class Repository {
 
     /** Opens {@code location}, which must lie within one of {@code allowedRoots}. A relative location starts at the first. */
     static Repository open(List<Path> allowedRoots, String location) {
+        if (location.indexOf('\0') >= 0) {
+            throw new StoreException(400, "repository_exception", "[location] must not contain a NUL character");
+        }
         for (Path root : allowedRoots) {
             Path directory = root.resolve(location).normalize();
             if (directory.startsWith(root)) {
@@ -49,28 +60,75 @@ public final class Repository {
         return name;
     }
 
-    /** Returns all snapshots, oldest first. One whose coordinator died is reported as failed. */
-    public List<Snapshot> listSnapshots() throws IOException {
-        List<Snapshot> snapshots = readSnapshots();
-        if (snapshots.stream().anyMatch(Repository::isInProgress) && Files.isWritable(directory)) {
-            synchronized (Repository.class) {
-                try (DirectoryLock lock = DirectoryLock.tryAcquire(directory)) {
-                    return lock == null ? snapshots : failAbandonedSnapshots();
+    /**
+     * Passes each snapshot that {@code nameFilter} accepts to {@code consumer}, one at a time because a description grows with
+     * the cluster. One whose coordinator died is reported as failed.
+     */
+    public void visitSnapshots(Predicate<String> nameFilter, Consumer<Snapshot> consumer) throws IOException {
+        for (String name : listSnapshotNames()) {
+            try {
+                if (nameFilter.test(name)) {
+                    Snapshot snapshot = readSnapshotFile(name);
+                    consumer.accept(isInProgress(snapshot) ? checkCoordinator(snapshot) : snapshot);
                 }
+            } catch (NoSuchFileException deleted) {
+                LOGGER.debug("snapshot [{}] was deleted during a listing", name);
             }
         }
-        return snapshots;
     }
 
-    /** Deletes a snapshot, then the increments that no other snapshot needs. */
-    public void deleteSnapshot(String name) throws IOException {
+    /** Returns the names in alphabetical order. Only a directory that the file system reports as absent counts as empty. */
+    public List<String> listSnapshotNames() throws IOException {
+        try {
+            return DISK.listNames(getSnapshotDirectory()).stream()
+                    .filter(fileName -> fileName.endsWith(SNAPSHOT_SUFFIX))
+                    .map(fileName -> fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length()))
+                    .toList();
+        } catch (NoSuchFileException absent) {
+            return List.of();
+        }
+    }
+
+    private Snapshot checkCoordinator(Snapshot inProgress) throws IOException {
+
+        synchronized (Repository.class) {
+            try (DirectoryLock lock = DirectoryLock.tryAcquire(directory)) {
+                return lock == null ? inProgress : readEndedSnapshot(inProgress.name());
+            } catch (FileSystemException failure) {
+                // A repository that is mounted read-only can still be listed.
+                LOGGER.debug("cannot check the coordinator of snapshot [{}]", inProgress.name(), failure);
+                return inProgress;
+            }
+        }
+    }
+
+    /**
+     * Deletes a snapshot, then the increments that no other snapshot needs. The others come from a listing that shows this
+     * snapshot too, and each must be readable, so a failed look-up never passes for an empty repository.
+     *
+     * @param restoredUuids the snapshots that are being restored
+     */
+    void deleteSnapshot(String name, Set<String> restoredUuids) throws IOException {
         try (var _ = acquireLock()) {
-            Files.delete(resolveExistingSnapshot(name));
+            List<String> otherNames = new ArrayList<>(listSnapshotNames());
+            if (!otherNames.remove(validateName(name))) {
+                throw createMissingError(name);
+            }
+            if (!restoredUuids.isEmpty()
+                    && restoredUuids.contains(readSnapshot(name).uuid())) {
+                throw new StoreException(
+                        503,
+                        "concurrent_snapshot_execution_exception",
+                        "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
+            }
+            Files.delete(resolveSnapshot(name));
             DISK.syncDirectory(getSnapshotDirectory());
-            Set<Path> neededFiles = readSnapshots().stream()
-                    .flatMap(snapshot -> snapshot.listIncrements().stream())
-                    .map(increment -> resolveIncrement(increment.fileId()))
-                    .collect(Collectors.toSet());
+            Set<Path> neededFiles = new HashSet<>();
+            for (String otherName : otherNames) {
+                readSnapshotFile(otherName)
+                        .listIncrements()
+                        .forEach(increment -> neededFiles.add(resolveIncrement(increment.fileId())));
+            }
             for (String fileName : DISK.listNames(getIncrementDirectory())) {
                 Path file = getIncrementDirectory().resolve(fileName);
                 if (fileName.endsWith(IncrementFile.SUFFIX) && !neededFiles.contains(file)) {
@@ -96,22 +154,27 @@ public final class Repository {
         }
     }
 
-    /** Returns all snapshots. The caller holds the lock, so none of them is really in progress. */
-    List<Snapshot> failAbandonedSnapshots() throws IOException {
-        for (Snapshot snapshot : readSnapshots()) {
-            if (isInProgress(snapshot)) {
-                writeSnapshot(snapshot.withFailure("the coordinating node stopped"));
-            }
+    /** The caller holds the lock, so a snapshot that is still marked as in progress has failed. */
+    Snapshot readEndedSnapshot(String name) throws IOException {
+        Snapshot snapshot = readSnapshotFile(name);
+        if (isInProgress(snapshot)) {
+            snapshot = snapshot.withFailure("the coordinating node stopped");
+            writeSnapshot(snapshot);
         }
-        return readSnapshots();
+        return snapshot;
     }
 
     public Snapshot readSnapshot(String name) throws IOException {
+        try {
+            return readSnapshotFile(name);
+        } catch (NoSuchFileException absent) {
+            throw createMissingError(name);
+        }
+    }
+
+    private Snapshot readSnapshotFile(String name) throws IOException {
         return Json.MAPPER.readValue(
-                FileFormat.SNAPSHOT
-                        .readFile(DISK, resolveExistingSnapshot(name))
-                        .readByteArray(),
-                Snapshot.class);
+                FileFormat.SNAPSHOT.readFile(DISK, resolveSnapshot(name)).readByteArray(), Snapshot.class);
     }
 
     void writeSnapshot(Snapshot snapshot) throws IOException {
@@ -119,11 +182,15 @@ public final class Repository {
         FileFormat.SNAPSHOT.writeFile(DISK, resolveSnapshot(snapshot.name()), writer -> writer.writeByteArray(json));
     }
 
-    /** Returns whether this node sees every file of {@code shard} at its full size. */
-    boolean containsFiles(Snapshot.Shard shard) {
-        return shard.increments().stream()
-                .allMatch(increment ->
-                        resolveIncrement(increment.fileId()).toFile().length() == increment.sizeBytes());
+    /** Returns whether this node sees every file of {@code shard} at its full size.  */
+    boolean containsFiles(Snapshot.Shard shard) throws IOException {
+        for (Snapshot.Increment increment : shard.increments()) {
+            BasicFileAttributes attributes = FileLookups.findAttributes(resolveIncrement(increment.fileId()));
+            if (attributes == null || attributes.size() != increment.sizeBytes()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     String getLocation() {
@@ -138,27 +205,8 @@ public final class Repository {
         return new StoreException(404, "snapshot_missing_exception", "snapshot [" + name + "] is missing");
     }
 
-    private List<Snapshot> readSnapshots() throws IOException {
-        List<Snapshot> snapshots = new ArrayList<>();
-        for (String fileName :
-                DISK.exists(getSnapshotDirectory()) ? DISK.listNames(getSnapshotDirectory()) : List.<String>of()) {
-            if (fileName.endsWith(SNAPSHOT_SUFFIX)) {
-                snapshots.add(readSnapshot(fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length())));
-            }
-        }
-        snapshots.sort(Comparator.comparingLong(Snapshot::startMillis));
-        return snapshots;
-    }
-
     private static boolean isInProgress(Snapshot snapshot) {
         return snapshot.outcome().state() == Snapshot.State.IN_PROGRESS;
-    }
-
-    private Path resolveExistingSnapshot(String name) throws IOException {
-        if (!DISK.exists(resolveSnapshot(name))) {
-            throw createMissingError(name);
-        }
-        return resolveSnapshot(name);
     }
 
     private Path resolveSnapshot(String name) {

@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexPlanner;
+import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RolloverService;
 import java.util.ArrayList;
@@ -53,6 +54,11 @@ public record RestorePlan(
                 .toList();
     }
 
+    /** @param source a value of {@link IndexSettings#RESTORE_SOURCE_KEY} */
+    static String parseSnapshotUuid(String source) {
+        return source.substring(0, source.indexOf('/'));
+    }
+
     void addChanges(IndexPlanner planner) {
         selectIndices().forEach((targetName, index) -> addIndex(planner, targetName, index));
         snapshot.groups().forEach((name, group) -> addGroup(planner, name, group));
@@ -77,6 +83,10 @@ public record RestorePlan(
         settings.put(IndexSettings.RESTORE_SOURCE_KEY, source);
         // The index id in this setting can belong to an unrelated index of this cluster.
         settings.remove(RolloverService.SOURCE_INDEX_ID_KEY);
+        if (IndexGroup.isDataStream(planner.getMetadata(), IndexNames.getResourceName(targetName))) {
+            // The stream has another write index, and a policy deletes only an index that has rolled over.
+            settings.putIfAbsent(LifecyclePolicy.ROLLOVER_DATE.key(), Long.toString(planner.getLatestClockMillis()));
+        }
         if (!targetName.equals(index.name())) {
             IndexNames.validateName(targetName, false);
             settings.remove(IndexSettings.HIDDEN.key());

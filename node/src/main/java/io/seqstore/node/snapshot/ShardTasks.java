@@ -40,8 +40,11 @@ final class ShardTasks {
     /** Below this size the ratio means little, because small batches are compressed only later, in a segment. */
     private static final long MIN_REPLACED_BYTES = 16 << 20;
 
-    /** @param shard what to restore, or what an earlier snapshot holds */
-    private record Task(String location, ShardId shardId, Snapshot.Shard shard) {}
+    /**
+     * @param shard what to restore, or what an earlier snapshot holds
+     * @param verifiesReusedFiles whether a snapshot reads the increments of {@code shard} before it relies on them
+     */
+    private record Task(String location, ShardId shardId, Snapshot.Shard shard, boolean verifiesReusedFiles) {}
 
     private final Peers peers;
     private final LocalCopies copies;
@@ -65,12 +68,15 @@ final class ShardTasks {
     }
 
     /** Extends {@code previous} to cover every write acknowledged before this call. */
-    CompletableFuture<Snapshot.Shard> snapshotShard(Repository repository, ShardId shardId, Snapshot.Shard previous) {
-        return sendTask(MessageTypes.SNAPSHOT_SHARD, new Task(repository.getLocation(), shardId, previous));
+    CompletableFuture<Snapshot.Shard> snapshotShard(
+            Repository repository, ShardId shardId, Snapshot.Shard previous, boolean verifiesReusedFiles) {
+        return sendTask(
+                MessageTypes.SNAPSHOT_SHARD,
+                new Task(repository.getLocation(), shardId, previous, verifiesReusedFiles));
     }
 
     CompletableFuture<Snapshot.Shard> restoreShard(Repository repository, ShardId shardId, Snapshot.Shard shard) {
-        return sendTask(MessageTypes.RESTORE_SHARD, new Task(repository.getLocation(), shardId, shard));
+        return sendTask(MessageTypes.RESTORE_SHARD, new Task(repository.getLocation(), shardId, shard, false));
     }
 
     /** Both tasks can be repeated. The router's retry period may be over when a long task fails, so it gets a second one. */
@@ -126,7 +132,8 @@ final class ShardTasks {
                                     MAX_SIZE_RATIO
                                             * copy.store().getStatistics().sizeBytes())
                     && repository.containsFiles(task.shard)
-                    && isPrefix(task.shard, history);
+                    && isPrefix(task.shard, history)
+                    && (!task.verifiesReusedFiles || IncrementFile.isIntact(repository, task.shard));
             Snapshot.Shard base = reusable ? task.shard : Snapshot.Shard.EMPTY;
             List<Snapshot.Increment> increments = new ArrayList<>(base.increments());
             if (checkpoint > base.computeCheckpoint()) {

@@ -4,10 +4,14 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.search.mapping.FieldCatalog;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +103,25 @@ public record Snapshot(
                 .toList();
     }
 
-    Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {
+    /** @param storedIndices the indices that were not deleted before they were stored */
+    Snapshot withSuccess(List<Index> storedIndices, Collection<Shard> previousShards) {
+        Set<Increment> reusableIncrements = previousShards.stream()
+                .flatMap(shard -> shard.increments.stream())
+                .collect(Collectors.toSet());
+        long addedBytes = withOutcome(outcome, storedIndices).listIncrements().stream()
+                .filter(increment -> !reusableIncrements.contains(increment))
+                .mapToLong(Increment::sizeBytes)
+                .sum();
+        Set<String> omittedNames = indices.stream().map(Index::name).collect(Collectors.toCollection(TreeSet::new));
+        storedIndices.forEach(index -> omittedNames.remove(index.name));
+        String reason = omittedNames.isEmpty()
+                ? null
+                : "indices " + omittedNames + " were deleted during the snapshot, and are not part of it";
+        return withOutcome(
+                new Outcome(State.SUCCESS, FaultPoints.getWallClockMillis(), addedBytes, reason), storedIndices);
+    }
+
+    private Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {
         return new Snapshot(name, uuid, clusterUuid, startMillis, newOutcome, newIndices, groups, globalEntries);
     }
 

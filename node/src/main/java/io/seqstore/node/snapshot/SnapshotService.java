@@ -1,5 +1,7 @@
 package io.seqstore.node.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
@@ -26,17 +28,16 @@ import io.seqstore.storage.io.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -113,27 +114,43 @@ public final class SnapshotService {
         return Repository.open(allowedRoots, fetchLocation(name));
     }
 
-    /** Starts a snapshot of the indices that {@code indexSelector} chooses from current metadata. */
+    public void deleteSnapshot(Repository repository, String name) throws IOException {
+        Set<String> restoredUuids = metadataAccess.fetchReportMetadata().join().getIndices().stream()
+                .map(RestoreBlock::findSource)
+                .filter(Objects::nonNull)
+                .map(RestorePlan::parseSnapshotUuid)
+                .collect(Collectors.toSet());
+        repository.deleteSnapshot(name, restoredUuids);
+    }
+
+    /**
+     * Starts a snapshot of the indices that {@code indexSelector} chooses from current metadata.
+     *
+     * @param verifiesReusedFiles false saves reading the earlier increments, but lets a damaged one spoil this snapshot too
+     */
     public CompletableFuture<Snapshot> startSnapshot(
             Repository repository,
             String name,
             Function<ClusterMetadata, List<IndexMetadata>> indexSelector,
-            boolean includeGlobalState)
+            boolean includeGlobalState,
+            boolean verifiesReusedFiles)
             throws IOException {
         ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
         Snapshot started = describeSnapshot(
                 Repository.validateName(name), metadata, indexSelector.apply(metadata), includeGlobalState);
         DirectoryLock lock = repository.acquireLock();
         try {
-            List<Snapshot> earlierSnapshots = repository.failAbandonedSnapshots();
-            if (earlierSnapshots.stream().anyMatch(snapshot -> snapshot.name().equals(name))) {
+            List<String> earlierNames = repository.listSnapshotNames();
+            if (earlierNames.contains(name)) {
                 throw new StoreException(
                         400, "snapshot_name_already_in_use_exception", "snapshot [" + name + "] already exists");
             }
+            Map<ShardId, Snapshot.Shard> previousShards =
+                    findPreviousShards(repository, earlierNames, started.clusterUuid());
             repository.writeSnapshot(started);
             return runInBackground("snapshot [" + name + "]", () -> {
                 try (lock) {
-                    return completeSnapshot(repository, started, earlierSnapshots);
+                    return completeSnapshot(repository, started, previousShards, verifiesReusedFiles);
                 }
             });
         } catch (IOException | RuntimeException e) {
@@ -192,63 +209,109 @@ public final class SnapshotService {
                 globalEntries);
     }
 
-    private Snapshot completeSnapshot(Repository repository, Snapshot started, List<Snapshot> earlierSnapshots)
-            throws IOException {
-        Map<ShardId, Snapshot.Shard> previousShards = new HashMap<>();
-        earlierSnapshots.stream()
-                .filter(snapshot -> snapshot.clusterUuid().equals(started.clusterUuid()))
-                .flatMap(snapshot -> snapshot.indices().stream())
-                .forEach(index -> IntStream.range(0, index.shards().size())
-                        .forEach(number -> previousShards.put(
-                                new ShardId(index.indexId(), number),
-                                index.shards().get(number))));
-        LongAdder addedBytes = new LongAdder();
-        List<Snapshot.Index> indices = new ArrayList<>();
-        try {
-            List<IndexMetadata> sources = started.indices().stream()
-                    .map(index -> metadataAccess.getMetadata().getIndex(index.indexId()))
-                    .toList();
-            List<List<Snapshot.Shard>> shards = Futures.collectResults(
-                            sources,
-                            index -> Futures.collectResults(
-                                    index.getShardIds(),
-                                    shardId -> snapshotShard(
-                                            repository,
-                                            shardId,
-                                            previousShards.getOrDefault(shardId, Snapshot.Shard.EMPTY),
-                                            addedBytes)))
-                    .join();
-            Map<String, FieldCatalog> fields = searchService.collectFieldCatalogs(sources);
-            for (Snapshot.Index index : started.indices()) {
-                indices.add(index.withContent(
-                        shards.get(indices.size()), Objects.requireNonNull(fields.get(index.name()))));
+    /** Returns what the latest snapshot of each shard holds. */
+    private static Map<ShardId, Snapshot.Shard> findPreviousShards(
+            Repository repository, List<String> names, String clusterUuid) throws IOException {
+        Map<ShardId, Snapshot.Shard> shards = new HashMap<>();
+        Map<Long, Long> startMillisByIndexId = new HashMap<>();
+        for (String name : names) {
+            Snapshot snapshot = repository.readEndedSnapshot(name);
+            for (Snapshot.Index index :
+                    snapshot.clusterUuid().equals(clusterUuid) ? snapshot.indices() : List.<Snapshot.Index>of()) {
+                if (!index.shards().isEmpty()
+                        && startMillisByIndexId.merge(index.indexId(), snapshot.startMillis(), Math::max)
+                                == snapshot.startMillis()) {
+                    IntStream.range(0, index.shards().size())
+                            .forEach(number -> shards.put(
+                                    new ShardId(index.indexId(), number),
+                                    index.shards().get(number)));
+                }
             }
+        }
+        return shards;
+    }
+
+    private Snapshot completeSnapshot(
+            Repository repository,
+            Snapshot started,
+            Map<ShardId, Snapshot.Shard> previousShards,
+            boolean verifiesReusedFiles)
+            throws IOException {
+        List<Snapshot.Index> indices;
+        try {
+            Map<Long, CompletableFuture<List<Snapshot.Shard>>> shardsByIndexId = new HashMap<>();
+            for (IndexMetadata index : findSources(started, metadataAccess.getMetadata())) {
+                shardsByIndexId.put(
+                        index.indexId(),
+                        Futures.collectResults(
+                                index.getShardIds(),
+                                shardId -> snapshotShard(
+                                        repository,
+                                        shardId,
+                                        previousShards.getOrDefault(shardId, Snapshot.Shard.EMPTY),
+                                        verifiesReusedFiles)));
+            }
+            // No task may still write to the repository once its lock is released.
+            Futures.collectSuccesses(shardsByIndexId.values(), Function.identity())
+                    .join();
+            indices = collectIndices(started, shardsByIndexId);
         } catch (RuntimeException e) {
             repository.writeSnapshot(started.withFailure(StoreException.from(e).getReason()));
             throw e;
         }
-        Snapshot completed = started.withOutcome(
-                new Snapshot.Outcome(Snapshot.State.SUCCESS, FaultPoints.getWallClockMillis(), addedBytes.sum(), null),
-                indices);
+        Snapshot completed = started.withSuccess(indices, previousShards.values());
         repository.writeSnapshot(completed);
         return completed;
     }
 
+    /** Returns the content of the indices that still exist. A failure counts only if no index was deleted meanwhile. */
+    private List<Snapshot.Index> collectIndices(
+            Snapshot started, Map<Long, CompletableFuture<List<Snapshot.Shard>>> shardsByIndexId) {
+        List<IndexMetadata> sources = findSources(started, metadataAccess.getMetadata());
+        while (true) {
+            try {
+                Map<Long, List<Snapshot.Shard>> shards = sources.stream()
+                        .collect(Collectors.toMap(
+                                IndexMetadata::indexId,
+                                index -> requireNonNull(shardsByIndexId.get(index.indexId()))
+                                        .join()));
+                Map<String, FieldCatalog> fields = searchService.collectFieldCatalogs(sources);
+                return started.indices().stream()
+                        .filter(index -> shards.containsKey(index.indexId()))
+                        .map(index -> index.withContent(
+                                requireNonNull(shards.get(index.indexId())), requireNonNull(fields.get(index.name()))))
+                        .toList();
+            } catch (RuntimeException failure) {
+                List<IndexMetadata> remaining = findSources(
+                        started, metadataAccess.fetchConfirmedMetadata().join());
+                if (remaining.size() == sources.size()) {
+                    throw failure;
+                }
+                sources = remaining;
+            }
+        }
+    }
+
+    private static List<IndexMetadata> findSources(Snapshot snapshot, ClusterMetadata metadata) {
+        return snapshot.indices().stream()
+                .map(index -> metadata.findIndex(index.indexId()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     private CompletableFuture<Snapshot.Shard> snapshotShard(
-            Repository repository, ShardId shardId, Snapshot.Shard previous, LongAdder addedBytes) {
-        return tasks.snapshotShard(repository, shardId, previous)
+            Repository repository, ShardId shardId, Snapshot.Shard previous, boolean verifiesReusedFiles) {
+        return tasks.snapshotShard(repository, shardId, previous, verifiesReusedFiles)
                 .thenApplyAsync(
                         shard -> {
-                            if (!repository.containsFiles(shard)) {
+                            if (!callRepository(() -> repository.containsFiles(shard))) {
                                 throw new StoreException(
                                         500,
                                         "repository_verification_exception",
                                         "location [" + repository.getLocation()
                                                 + "] is not the same shared directory on every node");
                             }
-                            shard.increments().stream()
-                                    .filter(increment -> !previous.increments().contains(increment))
-                                    .forEach(increment -> addedBytes.add(increment.sizeBytes()));
+
                             return shard;
                         },
                         Thread::startVirtualThread);

@@ -6,8 +6,12 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteResults;
+import io.seqstore.replication.primary.AliasFence;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The results of a {@link BulkWrite} by item index, read in place from the shards' columnar results. For an item whose
@@ -68,9 +72,30 @@ public final class BulkResults {
         return getResponse(itemIndex).results().getVersion(getResultIndex(itemIndex));
     }
 
-    /** Returns the size of the shard's in-sync set when the item completed. */
-    public int getInSyncCopyCount(int itemIndex) {
-        return getResponse(itemIndex).inSyncCopyCount();
+    public WriteResults.CopyCounts getCopyCounts(int itemIndex) {
+        return getResponse(itemIndex).results().getCopyCounts();
+    }
+
+    /** Returns the items that were not applied because an alias of their index had moved. */
+    public int[] findAliasRefusals() {
+        // This runs on a shard's thread, so the usual request must not cost a pass over its items.
+        return IntStream.range(0, bulk.hasAliasItems() ? getItemCount() : 0)
+                .filter(index -> bulk.getGroup(index) != null
+                        && AliasFence.isRefusal(getResponse(index).results(), getResultIndex(index)))
+                .toArray();
+    }
+
+    /** Replaces the results at {@code itemIndices} with those of a bulk that repeated exactly these items. */
+    public void replaceResults(int[] itemIndices, BulkResults repeated) {
+        for (int index = 0; index < itemIndices.length; index++) {
+            bulk.replaceItem(itemIndices[index], repeated.bulk, index);
+        }
+    }
+
+    public void failItems(int[] itemIndices, StoreException failure) {
+        BulkWrite failed = new BulkWrite();
+        Arrays.stream(itemIndices).forEach(_ -> failed.addFailure(failure));
+        replaceResults(itemIndices, new BulkResults(failed));
     }
 
     /** Returns the explicit or generated id. */

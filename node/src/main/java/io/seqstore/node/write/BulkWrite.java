@@ -1,5 +1,7 @@
 package io.seqstore.node.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.ShardRouting;
@@ -23,6 +25,7 @@ public final class BulkWrite {
     private int[] indicesInGroup = new int[2];
     private @Nullable ItemGroup currentGroup;
     private int itemCount;
+    private boolean hasAliasItems;
 
     /**
      * Adds an item and returns its index. The caller must not modify {@code source} until the write completes.
@@ -39,6 +42,25 @@ public final class BulkWrite {
         groups[itemIndex] = group;
         indicesInGroup[itemIndex] = group.addItem(item, source, offset, length);
         return itemIndex;
+    }
+
+    /** Records that an item reached its index through an alias, which was resolved in {@code epoch}. */
+    public void setAliasEpoch(int itemIndex, long epoch) {
+        requireNonNull(groups[itemIndex]).limitAliasEpoch(epoch);
+        hasAliasItems = true;
+    }
+
+    boolean hasAliasItems() {
+        return hasAliasItems;
+    }
+
+    /** Gives an item the result of an item of {@code other}. */
+    void replaceItem(int itemIndex, BulkWrite other, int otherIndex) {
+        groups[itemIndex] = other.groups[otherIndex];
+        indicesInGroup[itemIndex] = other.indicesInGroup[otherIndex];
+        if (groups[itemIndex] == null) {
+            failures.put(itemIndex, requireNonNull(other.failures.get(otherIndex)));
+        }
     }
 
     /** Adds an item that failed validation, so that results keep the request's order, and returns its index. */

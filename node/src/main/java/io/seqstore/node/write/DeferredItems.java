@@ -20,7 +20,7 @@ final class DeferredItems {
 
     static @Nullable DeferredItems findIn(ShardResponse response) {
         WriteResults results = response.results();
-        if (response.isRequestFailure() || !results.hasFailures()) {
+        if (response.isRequestFailure() || !results.hasFailures() || response.hasAliasRefusal()) {
             return null;
         }
         int[] itemIndices = IntStream.range(0, results.getItemCount())
@@ -37,11 +37,15 @@ final class DeferredItems {
             source.seek(original.getSources(), itemIndex);
             builder.addItem(original.getItem(itemIndex), source.getBuffer(), source.getOffset(), source.getLength());
         }
-        return builder.build(requestId);
+        return builder.build(requestId).withAliasEpoch(original.getAliasEpoch());
     }
 
     /** Replaces the refusals in the original results with the results of {@link #buildRequest}. */
     void setResults(WriteResults resent) {
+        int resentCopyCount = resent.getCopyCounts().inSyncCount();
+        if (resentCopyCount > 0 && resentCopyCount < results.getCopyCounts().inSyncCount()) {
+            results.setCopyCounts(resent.getCopyCounts());
+        }
         for (int index = 0; index < itemIndices.length; index++) {
             if (resent.getOutcome(index) == WriteOutcome.FAILED) {
                 results.setFailure(itemIndices[index], resent.getFailure(index));

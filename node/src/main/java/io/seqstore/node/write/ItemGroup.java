@@ -32,6 +32,7 @@ final class ItemGroup {
     private int itemCount;
     private long sourceBytes;
     private int updateCount;
+    private long aliasEpoch = WriteRequest.NO_ALIAS;
     private @Nullable ItemGroup successor;
     private @Nullable ShardResponse response;
     private int firstResultIndex;
@@ -62,9 +63,19 @@ final class ItemGroup {
         return itemCount == MAX_ITEM_COUNT || getWeightBytes() >= TARGET_SOURCE_BYTES;
     }
 
-    /** Creates the group for the items that follow this group's. */
+    /** Makes the primary refuse the group if an alias of the index has moved since {@code epoch}. */
+    void limitAliasEpoch(long epoch) {
+        aliasEpoch = Math.min(aliasEpoch, epoch);
+    }
+
+    long getAliasEpoch() {
+        return aliasEpoch;
+    }
+
+    /** Creates the group for the items that follow this group's. It is refused whenever this one is, which keeps their order. */
     ItemGroup createSuccessor() {
         successor = new ItemGroup(index, shardNumber);
+        successor.aliasEpoch = aliasEpoch;
         return successor;
     }
 

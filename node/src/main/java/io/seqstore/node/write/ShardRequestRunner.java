@@ -4,7 +4,6 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
-import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.replication.retry.WriteAttempt;
@@ -90,12 +89,7 @@ final class ShardRequestRunner {
 
         @Override
         public void complete(WriteResults results) {
-            ShardMetadata shard = peers.getMetadata().findShard(shardId);
-            finishRequest(new ShardResponse(
-                    shardId,
-                    request.getRequestId(),
-                    results,
-                    shard == null ? 1 : shard.inSyncCopies().size()));
+            finishRequest(new ShardResponse(shardId, request.getRequestId(), results));
         }
 
         @Override

@@ -4,21 +4,25 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteResults;
+import io.seqstore.replication.primary.AliasFence;
+import java.util.stream.IntStream;
 
-/**
- * The final results of one shard request. If the request failed as a whole, every item has that failure
- * and {@code inSyncCopyCount} is 0.
- */
-record ShardResponse(ShardId shardId, RequestId requestId, WriteResults results, int inSyncCopyCount) {
+/** The final results of one shard request. If the request failed as a whole, every item has that failure. */
+record ShardResponse(ShardId shardId, RequestId requestId, WriteResults results) {
     static ShardResponse ofFailure(ShardId shardId, RequestId requestId, int itemCount, StoreException failure) {
         WriteResults results = new WriteResults(itemCount);
         for (int itemIndex = 0; itemIndex < itemCount; itemIndex++) {
             results.setFailure(itemIndex, failure);
         }
-        return new ShardResponse(shardId, requestId, results, 0);
+        return new ShardResponse(shardId, requestId, results);
     }
 
     boolean isRequestFailure() {
-        return inSyncCopyCount == 0;
+        return results.getCopyCounts().equals(WriteResults.CopyCounts.NONE);
+    }
+
+    boolean hasAliasRefusal() {
+        return results.hasFailures()
+                && IntStream.range(0, results.getItemCount()).anyMatch(index -> AliasFence.isRefusal(results, index));
     }
 }

@@ -30,8 +30,8 @@ final class ShardWriter {
     private static final ThreadLocal<RandomGenerator> RANDOM =
             ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()).split());
 
-    /** Groups with different timeouts are not merged, so that no client's timeout fails another's items. */
-    private record MergeKey(ShardId shardId, long timeoutMillis) {}
+    /** Groups with different timeouts or alias epochs are not merged, so that no client's request fails another's items. */
+    private record MergeKey(ShardId shardId, long timeoutMillis, long aliasEpoch) {}
 
     private record WaitingGroup(ItemGroup group, Runnable onComplete) {}
 
@@ -53,13 +53,16 @@ final class ShardWriter {
     void writeGroup(ShardId shardId, ShardLoad load, ItemGroup group, long timeoutMillis, Runnable onComplete) {
         if (group.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
             loop.execute(() -> mergeQueues
-                    .computeIfAbsent(new MergeKey(shardId, timeoutMillis), key -> new MergeQueue(key, load))
+                    .computeIfAbsent(
+                            new MergeKey(shardId, timeoutMillis, group.getAliasEpoch()),
+                            key -> new MergeQueue(key, load))
                     .addGroup(new WaitingGroup(group, onComplete)));
             return;
         }
         WriteRequest.Builder builder = new WriteRequest.Builder(group.getSourceBytes());
         group.copyTo(builder);
-        WriteRequest request = builder.build(generateRequestId(shardId, group.getIndex()));
+        WriteRequest request =
+                builder.build(generateRequestId(shardId, group.getIndex())).withAliasEpoch(group.getAliasEpoch());
         loop.execute(() ->
                 sendRequest(shardId, group.getIndex(), load, request, computeDeadline(timeoutMillis), response -> {
                     group.setResponse(response);
@@ -75,7 +78,10 @@ final class ShardWriter {
             long deadlineMillis,
             Consumer<ShardResponse> onResponse) {
         sendUntilExecuted(shardId, index, load, request, deadlineMillis, response -> {
-            metrics.recordResults(request, response.results());
+            // Refused items are written again, and counted then.
+            if (!response.hasAliasRefusal()) {
+                metrics.recordResults(request, response.results());
+            }
             onResponse.accept(response);
         });
     }
@@ -145,7 +151,8 @@ final class ShardWriter {
             inFlightCount++;
             groups.forEach(waiting -> waiting.group.copyTo(mergeBuilder));
             IndexMetadata index = groups.getFirst().group.getIndex();
-            WriteRequest request = mergeBuilder.build(generateRequestId(key.shardId, index));
+            WriteRequest request =
+                    mergeBuilder.build(generateRequestId(key.shardId, index)).withAliasEpoch(key.aliasEpoch);
             sendRequest(
                     key.shardId,
                     index,

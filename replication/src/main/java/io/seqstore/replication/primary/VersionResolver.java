@@ -45,6 +45,7 @@ final class VersionResolver {
     private final SourceReader requestReader = new SourceReader();
     private final SourceReader historyReader = new SourceReader();
     private boolean executedBefore;
+    private boolean isFenced;
     private long updatedSourceBytes;
     private long observedSeqNo = -1;
 
@@ -68,7 +69,8 @@ final class VersionResolver {
         CopyLog log = copy.getLog();
         long mappingVersion = copy.getIndex().getMappingVersion();
         long heldSeqNo = log.findRequest(request.getRequestId());
-        if (heldSeqNo < 0 && request.hasOnlyGeneratedIds()) {
+        boolean isFenced = heldSeqNo < 0 && AliasFence.isStale(request, copy.getIndex());
+        if (heldSeqNo < 0 && !isFenced && request.hasOnlyGeneratedIds()) {
             long firstSeqNo = log.getMaxSeqNo() + 1;
             return new Resolution(
                     BatchBuilder.stampGenerated(request, log.getTerm(), firstSeqNo, mappingVersion),
@@ -77,6 +79,7 @@ final class VersionResolver {
                     -1);
         }
         VersionResolver resolver = new VersionResolver(copy, retryGuard, request, attempt);
+        resolver.isFenced = isFenced;
         if (heldSeqNo >= 0) {
             resolver.recoverResults(heldSeqNo);
         } else if (attempt.followsUncertainAttempt()
@@ -143,6 +146,10 @@ final class VersionResolver {
 
     private void resolveItem(int itemIndex, WriteItem item) {
         String id = item.id();
+        if (id == null && isFenced) {
+            results.setFailure(itemIndex, AliasFence.createRefusal());
+            return;
+        }
         if (id == null) {
             stageOperation(itemIndex, item, null, null);
             return;
@@ -160,6 +167,12 @@ final class VersionResolver {
         if (staged == null && retryGuard.mayDependOnRolledBackAttempt(attempt, current)) {
             failWithUnknownOutcome(
                     itemIndex, "the primary changed and the document was written since the first attempt");
+            return;
+        }
+        // The coordinator sends a refused item again under a new request id, so the checks for an earlier attempt come
+        // first.
+        if (isFenced) {
+            results.setFailure(itemIndex, AliasFence.createRefusal());
             return;
         }
         if (updatedSourceBytes >= MAX_UPDATED_SOURCE_BYTES) {

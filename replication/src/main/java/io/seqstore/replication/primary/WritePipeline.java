@@ -127,7 +127,7 @@ final class WritePipeline {
             boolean passed =
                     confirmation.pollRound(write.round(), null) && write.lastSeqNo() <= log.getGlobalCheckpoint();
             if (passed) {
-                write.callback().accept(new AttemptResult.Completed(write.results()));
+                acknowledgeWrite(write);
             }
             return passed;
         });
@@ -189,8 +189,16 @@ final class WritePipeline {
             }
             writes.remove();
             highestAcknowledgedSeqNo = Math.max(highestAcknowledgedSeqNo, write.lastSeqNo());
-            write.callback().accept(new AttemptResult.Completed(write.results()));
+            acknowledgeWrite(write);
         }
+    }
+
+    private void acknowledgeWrite(PendingWrite write) {
+        int inSyncCount = copy.getShard().inSyncCopies().size();
+        // A relocating copy and its replacement are both in sync for a moment.
+        int totalCount = Math.max(inSyncCount, copy.getIndex().settings().getCopyCount());
+        write.results().setCopyCounts(new WriteResults.CopyCounts(totalCount, inSyncCount));
+        write.callback().accept(new AttemptResult.Completed(write.results()));
     }
 
     private void abandonWrites(Collection<PendingWrite> writesByDeadline, long millis, String reason) {

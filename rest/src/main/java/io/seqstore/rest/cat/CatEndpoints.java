@@ -243,7 +243,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                 request,
                 Stream.of(Templates.LEGACY, Templates.COMPOSABLE)
                         .flatMap(type -> type.getValues(metadata).entrySet().stream())
-                        .filter(entry -> Wildcards.matchesAny(patterns, entry.getKey()))
+                        .filter(entry -> Wildcards.isSelected(patterns, entry.getKey()))
                         .toList());
     }
 
@@ -276,7 +276,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
         IndexGroup.ENTRIES
                 .getValues(catalog.getMetadataAccess().fetchReportMetadata().join())
                 .forEach((name, group) -> {
-                    if (!group.isDataStream() && Wildcards.matchesAny(patterns, name)) {
+                    if (!group.isDataStream() && Wildcards.isSelected(patterns, name)) {
                         group.members().forEach(member -> rows.add(new AliasRow(name, member)));
                     }
                 });

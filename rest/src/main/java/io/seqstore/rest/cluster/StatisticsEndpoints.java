@@ -110,13 +110,14 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                 catalog.getMetadataAccess().fetchReportMetadata().join();
         for (String selector : request.getListParameter("nodes")) {
             if (patterns.contains(selector)
+                    && !selector.startsWith("-")
                     && metadata.getNodes().stream().noneMatch(member -> Wildcards.matches(selector, member.name()))) {
                 throw StoreException.ofIllegalArgument(
                         "[" + selector + "] matches no node name, and other node selectors are not supported");
             }
         }
         return metadata.getNodes().stream()
-                .filter(member -> member.isReachable() && Wildcards.matchesAny(patterns, member.name()))
+                .filter(member -> member.isReachable() && Wildcards.isSelected(patterns, member.name()))
                 .toList();
     }
 

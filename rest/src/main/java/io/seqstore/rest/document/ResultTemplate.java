@@ -10,6 +10,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.Json;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteResults;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.rest.http.FilterPath;
 import java.util.Arrays;
@@ -48,8 +49,7 @@ record ResultTemplate(byte[][] fragments, Slot[] slots) {
             @Nullable WriteAction bulkAction,
             String indexName,
             WriteOutcome outcome,
-            int copyCount,
-            int inSyncCopyCount,
+            WriteResults.CopyCounts copyCounts,
             boolean isRefreshForced,
             String filterPath) {}
 
@@ -79,8 +79,8 @@ record ResultTemplate(byte[][] fragments, Slot[] slots) {
         }
         boolean isStored = key.outcome != WriteOutcome.NOOP;
         result.putObject("_shards")
-                .put("total", isStored ? key.copyCount : 0)
-                .put("successful", isStored ? key.inSyncCopyCount : 0)
+                .put("total", isStored ? key.copyCounts.totalCount() : 0)
+                .put("successful", isStored ? key.copyCounts.inSyncCount() : 0)
                 .put("failed", 0);
         result.putRawValue("_seq_no", Slot.SEQ_NO.createPlaceholder(""))
                 .putRawValue("_primary_term", Slot.PRIMARY_TERM.createPlaceholder(""));

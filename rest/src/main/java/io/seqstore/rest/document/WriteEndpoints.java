@@ -3,6 +3,7 @@ package io.seqstore.rest.document;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.WriteService;
@@ -77,8 +78,9 @@ public final class WriteEndpoints {
                 .handleAsync(request -> writeDocument(request, WriteAction.DELETE));
     }
 
+    /** {@link WriteTarget} requires the privilege {@code write} of each item that does not create a document. */
     private static Router.RouteBuilder addWriteRoute(Router router, String methods, String... paths) {
-        return router.addRoute(Privilege.WRITE, methods, paths)
+        return router.addRoute(Privilege.CREATE_DOC, methods, paths)
                 .markAsDocumentWrite()
                 .acceptParameters("refresh", "timeout", "wait_for_active_shards", "include_source_on_error");
     }
@@ -130,7 +132,7 @@ public final class WriteEndpoints {
                 .thenComposeAsync(
                         pendingParser -> {
                             WriteItems items = parseItems(pendingParser);
-                            CompletableFuture<BulkResults> written = resolveAndWrite(request, items, timeout);
+                            CompletableFuture<BulkResults> written = writeItems(request, items, timeout);
                             return (refresh.equals("false") ? written : written.thenCompose(this::refreshShards))
                                     .thenApplyAsync(
                                             results -> renderer.apply(new WriteResponse(
@@ -152,11 +154,41 @@ public final class WriteEndpoints {
         }
     }
 
-    private CompletableFuture<BulkResults> resolveAndWrite(RestRequest request, WriteItems items, Duration timeout) {
+    private CompletableFuture<BulkResults> writeItems(RestRequest request, WriteItems items, Duration timeout) {
+        return resolveAndWrite(
+                        request, items, timeout, catalog.getMetadataAccess().getMetadata())
+                .thenCompose(results -> redirectRefusedItems(request, items, timeout, results));
+    }
+
+    /** Writes the items again that a primary refused because an alias had moved. Each round needs another move. */
+    private CompletableFuture<BulkResults> redirectRefusedItems(
+            RestRequest request, WriteItems items, Duration timeout, BulkResults results) {
+        int[] itemIndices = results.findAliasRefusals();
+        if (itemIndices.length == 0) {
+            return CompletableFuture.completedFuture(results);
+        }
+        return catalog.getMetadataAccess()
+                .fetchConfirmedMetadata()
+                .thenComposeAsync(
+                        metadata -> resolveAndWrite(request, items.renewTargets(itemIndices), timeout, metadata),
+                        workers)
+                .handle((repeated, failure) -> {
+                    if (failure != null) {
+                        results.failItems(itemIndices, StoreException.from(failure));
+                    } else {
+                        results.replaceResults(itemIndices, repeated);
+                    }
+                    return results;
+                })
+                .thenCompose(merged -> redirectRefusedItems(request, items, timeout, merged));
+    }
+
+    private CompletableFuture<BulkResults> resolveAndWrite(
+            RestRequest request, WriteItems items, Duration timeout, ClusterMetadata metadata) {
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
         for (WriteTarget target : items.getTargets()) {
-            CompletableFuture<?> resolution = target.resolveIndex(catalog, request::isIndexAllowed);
+            CompletableFuture<?> resolution = target.resolveIndex(catalog, metadata, request.getAuthorizer());
             if (minimumCopies > 1) {
                 resolution = resolution.thenRunAsync(
                         () -> target.waitForActiveShards(catalog, minimumCopies, timeout), Thread::startVirtualThread);

@@ -4,6 +4,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.write.BulkWrite;
@@ -103,6 +104,22 @@ final class WriteItems {
         return targets.values();
     }
 
+    /** Gives the items at {@code itemIndices} new, unresolved targets, and returns these items. */
+    WriteItems renewTargets(int[] itemIndices) {
+        WriteItems selected = new WriteItems(body, maxDocumentBytes);
+        for (int itemIndex : itemIndices) {
+            Item item = items.get(itemIndex);
+            WriteTarget target =
+                    selected.targets.computeIfAbsent(item.header.target().getName(), WriteTarget::new);
+            selected.addItem(
+                    new WriteHeader(item.header.action(), target, item.header.item(), null),
+                    item.sourceOffset,
+                    item.sourceLength);
+            items.set(itemIndex, selected.items.getLast());
+        }
+        return selected;
+    }
+
     /** Requires every target to be resolved. */
     BulkWrite toBulkWrite() {
         BulkWrite bulk = new BulkWrite();
@@ -113,7 +130,12 @@ final class WriteItems {
             if (failure != null) {
                 bulk.addFailure(failure);
             } else {
-                bulk.addItem(header.target().getIndex(), header.item(), body, item.sourceOffset, item.sourceLength);
+                WriteTarget target = header.target();
+                int itemIndex =
+                        bulk.addItem(target.getIndex(), header.item(), body, item.sourceOffset, item.sourceLength);
+                if (target.getAliasEpoch() != WriteRequest.NO_ALIAS) {
+                    bulk.setAliasEpoch(itemIndex, target.getAliasEpoch());
+                }
             }
         }
         return bulk;

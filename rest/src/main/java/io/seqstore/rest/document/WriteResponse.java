@@ -7,6 +7,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.rest.http.FilterPath;
@@ -19,7 +20,7 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
     private static final int ACTION_COUNT = WriteAction.values().length;
     private static final int OUTCOME_COUNT = WriteOutcome.values().length;
 
-    private record RecentTemplate(long indexId, int inSyncCopyCount, ResultTemplate template) {}
+    private record RecentTemplate(long indexId, WriteResults.CopyCounts copyCounts, ResultTemplate template) {}
 
     RestResponse renderSingleResult() {
         if (results.hasFailures()) {
@@ -104,11 +105,11 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         int slot = header.action().ordinal() * OUTCOME_COUNT
                 + results.getOutcome(itemIndex).ordinal();
         long indexId = header.target().getIndex().indexId();
-        int inSyncCopyCount = results.getInSyncCopyCount(itemIndex);
+        WriteResults.CopyCounts copyCounts = results.getCopyCounts(itemIndex);
         RecentTemplate recent = recentTemplates[slot];
-        if (recent == null || recent.indexId != indexId || recent.inSyncCopyCount != inSyncCopyCount) {
+        if (recent == null || recent.indexId != indexId || !recent.copyCounts.equals(copyCounts)) {
             recent = new RecentTemplate(
-                    indexId, inSyncCopyCount, ResultTemplate.getTemplate(createKey(itemIndex, header.action())));
+                    indexId, copyCounts, ResultTemplate.getTemplate(createKey(itemIndex, header.action())));
             recentTemplates[slot] = recent;
         }
         return recent.template;
@@ -120,8 +121,7 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
                 bulkAction,
                 index.name(),
                 results.getOutcome(itemIndex),
-                index.settings().getCopyCount(),
-                results.getInSyncCopyCount(itemIndex),
+                results.getCopyCounts(itemIndex),
                 isRefreshForced,
                 filterPath);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
@@ -13,6 +14,9 @@ import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.Templates;
+import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.rest.http.Authorizer;
+import io.seqstore.rest.http.Privilege;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -23,8 +27,10 @@ final class WriteTarget {
     private final Name name;
     private @Nullable IndexMetadata index;
     private @Nullable StoreException failure;
+    private long aliasEpoch = WriteRequest.NO_ALIAS;
     private boolean isDataStream;
     private boolean isCreationAllowed;
+    private boolean isChangeAllowed;
 
     /** A target as the client named it, with date math resolved. */
     record Name(String text, boolean requireAlias, boolean requireDataStream) {}
@@ -39,10 +45,17 @@ final class WriteTarget {
     }
 
     /** Resolves the name, creating its index or data stream if necessary. The result never fails. */
-    CompletableFuture<?> resolveIndex(Catalog catalog, Predicate<String> isAllowed) {
-        return CompletableFuture.completedFuture(catalog.getMetadataAccess().getMetadata())
+    CompletableFuture<?> resolveIndex(Catalog catalog, ClusterMetadata localMetadata, Authorizer authorizer) {
+        Predicate<String> isAllowed = indexName -> authorizer.isAllowed(Privilege.CREATE_DOC, indexName);
+        return CompletableFuture.completedFuture(localMetadata)
                 .thenCompose(local -> fetchMetadata(catalog, local, isAllowed))
-                .thenAccept(metadata -> bindIndex(metadata, isAllowed))
+                .thenCompose(metadata -> catalog.confirmAliasMove(metadata, name.text))
+                .thenAccept(metadata -> {
+                    bindIndex(metadata, isAllowed);
+                    isChangeAllowed = authorizer.isAllowed(
+                            Privilege.WRITE,
+                            IndexNames.getResourceName(getIndex().name()));
+                })
                 .exceptionally(error -> {
                     failure = StoreException.from(error);
                     return null;
@@ -54,10 +67,12 @@ final class WriteTarget {
         if (!IndexNames.isInUse(local, name.text)) {
             return createTarget(catalog, isAllowed);
         }
-        // The previous write index of a data stream stays a member, so stale metadata hides no document there.
-        return local.findIndex(name.text) != null || IndexGroup.isDataStream(local, name.text)
+        // Stale metadata hides no document: a primary refuses an alias that has moved, and a data stream keeps its
+        // members.
+        IndexGroup group = IndexGroup.ENTRIES.findValue(local, name.text);
+        return group == null || group.findWriteMember() != null
                 ? CompletableFuture.completedFuture(local)
-                : catalog.getMetadataAccess().fetchAliasWriteMetadata();
+                : catalog.getMetadataAccess().fetchConfirmedMetadata();
     }
 
     private CompletableFuture<ClusterMetadata> createTarget(Catalog catalog, Predicate<String> isAllowed) {
@@ -85,8 +100,7 @@ final class WriteTarget {
     }
 
     private void bindIndex(ClusterMetadata metadata, Predicate<String> isAllowed) {
-        IndexMetadata writeIndex = Catalog.findWriteIndex(metadata, name.text);
-        IndexResolver.checkAuthorization(isAllowed, writeIndex == null ? name.text : writeIndex.name());
+        IndexMetadata writeIndex = Catalog.findWriteIndex(metadata, name.text, isAllowed);
         boolean isGroup = writeIndex != null && !writeIndex.name().equals(name.text);
         isDataStream = isGroup && IndexGroup.isDataStream(metadata, name.text);
         if (name.requireAlias && (!isGroup || isDataStream)) {
@@ -103,11 +117,27 @@ final class WriteTarget {
             throw StoreException.ofIndexNotFound(name.text);
         }
         index = RestoreBlock.requireRestored(writeIndex);
+        aliasEpoch = isGroup && !isDataStream ? AliasFence.getEpoch(writeIndex) : WriteRequest.NO_ALIAS;
+    }
+
+    Name getName() {
+        return name;
+    }
+
+    long getAliasEpoch() {
+        return aliasEpoch;
     }
 
     /** Returns why {@code item} cannot be written to this target, or null if it can. */
     @Nullable
     StoreException findFailure(WriteItem item) {
+        if (failure == null && !isChangeAllowed && item.action() != WriteAction.CREATE) {
+            return new StoreException(
+                    403,
+                    "security_exception",
+                    "the privilege [create_doc] on [" + name.text
+                            + "] only adds documents: use op_type=create, or omit the id");
+        }
         if (failure == null && isDataStream && item.action() != WriteAction.CREATE) {
             return StoreException.ofIllegalArgument("data stream [" + name.text
                     + "] is append-only: use op_type=create, omit the id, or name a backing index");

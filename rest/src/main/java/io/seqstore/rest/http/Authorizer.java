@@ -6,7 +6,7 @@ public interface Authorizer {
     Authorizer ALLOW_ALL = (privilege, indexName) -> true;
 
     /**
-     * @param privilege {@code READ}, {@code WRITE} or {@code ADMIN}
+     * @param privilege an index privilege
      * @param indexName a concrete index name, or the data stream name for a backing index; never an alias or pattern
      */
     boolean isAllowed(Privilege privilege, String indexName);

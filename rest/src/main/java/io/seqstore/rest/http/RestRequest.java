@@ -183,10 +183,12 @@ public final class RestRequest {
     /** Returns whether the caller has the route's privilege on an index. Pass this to the index resolver. */
     public boolean isIndexAllowed(String indexName) {
         return switch (privilege) {
-            case READ, WRITE, ADMIN -> authorizer.isAllowed(privilege, indexName);
+            case VIEW_INDEX_METADATA, READ, READ_HISTORY, CREATE_DOC, WRITE, ADMIN ->
+                authorizer.isAllowed(privilege, indexName);
             case CLUSTER_MONITOR, CLUSTER_ADMIN -> true;
             case ANONYMOUS, AUTHENTICATED ->
-                authorizer.isAllowed(Privilege.READ, indexName) || authorizer.isAllowed(Privilege.WRITE, indexName);
+                authorizer.isAllowed(Privilege.VIEW_INDEX_METADATA, indexName)
+                        || authorizer.isAllowed(Privilege.CREATE_DOC, indexName);
         };
     }
 

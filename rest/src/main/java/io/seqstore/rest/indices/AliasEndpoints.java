@@ -38,11 +38,13 @@ public record AliasEndpoints(Catalog catalog) {
                 .handleBlocking(this::getAliases);
         router.addRoute(Privilege.ADMIN, "PUT,POST,DELETE", "/{index}/_alias/{name}", "/{index}/_aliases/{name}")
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::changeAlias);
         router.addRoute(Privilege.ADMIN, "POST", "/_aliases")
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::changeAliases);
-        router.addRoute(Privilege.READ, "GET", "/_resolve/index/{index}")
+        router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", "/_resolve/index/{index}")
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .handleBlocking(this::resolveNames);
     }
@@ -51,7 +53,7 @@ public record AliasEndpoints(Catalog catalog) {
         ObjectNode aliases = Json.MAPPER.createObjectNode();
         IndexGroup.ENTRIES.getValues(metadata).forEach((name, group) -> {
             IndexGroup.Member member = group.isDataStream() ? null : group.findMember(indexName);
-            if (member != null && Wildcards.matchesAny(patterns, name)) {
+            if (member != null && Wildcards.isSelected(patterns, name)) {
                 ObjectNode options = aliases.putObject(name);
                 if (member.isWriteIndex() != null) {
                     options.put("is_write_index", member.isWriteIndex());
@@ -66,15 +68,12 @@ public record AliasEndpoints(Catalog catalog) {
         String names = request.getParameter("name", "*");
         ObjectNode response = Json.MAPPER.createObjectNode();
         for (IndexMetadata index : resolved.indices()) {
-            ObjectNode aliases = renderAliases(
-                    resolved.metadata(),
-                    index.name(),
-                    Stream.of(names.split(",")).map(AliasEndpoints::toPattern).toList());
+            ObjectNode aliases = renderAliases(resolved.metadata(), index.name(), List.of(names.split(",")));
             if (!aliases.isEmpty() || request.getParameter("name") == null) {
                 response.putObject(index.name()).set("aliases", aliases);
             }
         }
-        if (response.isEmpty() && !Wildcards.isPattern(toPattern(names))) {
+        if (response.isEmpty() && !Wildcards.isPattern(names) && !names.equals("_all")) {
             throw createMissingAliasError(names);
         }
         return RestResponse.ofJson(response);
@@ -98,17 +97,19 @@ public record AliasEndpoints(Catalog catalog) {
     }
 
     private RestResponse executeActions(RestRequest request, List<JsonNode> actions) {
-        catalog.commitPlan(planner -> {
-            boolean hasEffect = false;
-            for (JsonNode action : actions) {
-                Map.Entry<String, JsonNode> entry = JsonFields.getOnlyEntry("actions", action);
-                hasEffect |=
-                        planAction(request, planner, entry.getKey(), new JsonFields(entry.getKey(), entry.getValue()));
-            }
-            if (!hasEffect) {
-                throw createMissingAliasError(actions.toString());
-            }
-        });
+        catalog.commitPlan(
+                planner -> {
+                    boolean hasEffect = false;
+                    for (JsonNode action : actions) {
+                        Map.Entry<String, JsonNode> entry = JsonFields.getOnlyEntry("actions", action);
+                        hasEffect |= planAction(
+                                request, planner, entry.getKey(), new JsonFields(entry.getKey(), entry.getValue()));
+                    }
+                    if (!hasEffect) {
+                        throw createMissingAliasError(actions.toString());
+                    }
+                },
+                request.getBooleanParameter(IndexParameters.ACCEPT_DATA_LOSS, false));
         return RestResponse.ofJson(
                 Json.MAPPER.createObjectNode().put("acknowledged", true).put("errors", false));
     }
@@ -142,19 +143,13 @@ public record AliasEndpoints(Catalog catalog) {
         String mustExist = fields.getChoice("must_exist", "", "true", "false");
         fields.rejectUnreadKeys();
         boolean isRemoved = false;
-        for (String alias : aliases) {
-            for (IndexMetadata index : indices) {
-                isRemoved |= planner.removeAliases(toPattern(alias), index.name());
-            }
+        for (IndexMetadata index : indices) {
+            isRemoved |= planner.removeAliases(aliases, index.name());
         }
         if (!isRemoved && mustExist.equals("true")) {
             throw createMissingAliasError(String.join(",", aliases));
         }
         return isRemoved || mustExist.equals("false");
-    }
-
-    private static String toPattern(String alias) {
-        return alias.equals("_all") ? "*" : alias;
     }
 
     private static List<String> requireNames(JsonFields fields, String singularKey, String pluralKey) {

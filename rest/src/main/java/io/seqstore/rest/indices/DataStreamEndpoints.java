@@ -34,7 +34,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::getDataStreams);
         // A write creates a missing data stream anyway, so creating one needs no higher privilege.
-        router.addRoute(Privilege.WRITE, "PUT", "/_data_stream/{name}")
+        router.addRoute(Privilege.CREATE_DOC, "PUT", "/_data_stream/{name}")
                 .acceptParameters("timeout", "master_timeout")
                 .handleBlocking(this::createDataStream);
         router.addRoute(Privilege.ADMIN, "DELETE", "/_data_stream/{name}")
@@ -42,7 +42,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::deleteDataStreams);
         router.addRoute(Privilege.ADMIN, "POST", "/{index}/_rollover", "/{index}/_rollover/{new_index}")
-                .acceptParameters("dry_run", "timeout", "master_timeout")
+                .acceptParameters("dry_run", "timeout", "master_timeout", IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::rollOverIndex);
     }
 
@@ -125,6 +125,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 IndexDefinition.readFrom(body),
                 RolloverConditions.parse(IndexDefinition.getObject(body, "conditions")),
                 request.getBooleanParameter("dry_run", false),
+                request.getBooleanParameter(IndexParameters.ACCEPT_DATA_LOSS, false),
                 IndexParameters.getTimeout(request));
         body.rejectUnreadKeys();
         RolloverService.Result result = rolloverService.rollOverIndex(rollover, request::isIndexAllowed);

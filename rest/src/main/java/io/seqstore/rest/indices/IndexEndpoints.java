@@ -1,5 +1,7 @@
 package io.seqstore.rest.indices;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
@@ -11,10 +13,10 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
-import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MappingUpdates;
+import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** Creates, describes and deletes indices, and reads and changes their settings and mappings. */
@@ -69,7 +72,11 @@ public final class IndexEndpoints {
                 "/_settings/{name}",
                 "/{index}/_settings",
                 "/{index}/_settings/{name}");
-        router.addRoute(Privilege.READ, "GET", "/_mapping/field/{fields}", "/{index}/_mapping/field/{fields}")
+        router.addRoute(
+                        Privilege.VIEW_INDEX_METADATA,
+                        "GET",
+                        "/_mapping/field/{fields}",
+                        "/{index}/_mapping/field/{fields}")
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::describeFields);
         router.addRoute(Privilege.ADMIN, "PUT", "/_settings", "/{index}/_settings")
@@ -81,7 +88,7 @@ public final class IndexEndpoints {
     }
 
     private void addDescriptionRoute(Router router, List<String> sections, String... paths) {
-        router.addRoute(Privilege.READ, "GET", paths)
+        router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", paths)
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .acceptParameters("flat_settings", "include_defaults")
                 .handleBlocking(request -> describeIndices(request, sections));
@@ -89,8 +96,7 @@ public final class IndexEndpoints {
 
     private RestResponse createIndex(RestRequest request) {
         String providedName = request.getRequiredParameter("index");
-        String name = IndexNames.resolveDateMath(providedName);
-        IndexResolver.checkAuthorization(request::isIndexAllowed, name);
+        IndexResolver.checkAuthorization(request::isIndexAllowed, providedName);
         IndexDefinition definition = IndexDefinition.parse("create index", request.parseJsonBody());
         definition
                 .aliases()
@@ -98,7 +104,10 @@ public final class IndexEndpoints {
                 .forEach(alias -> IndexResolver.checkAuthorization(request::isIndexAllowed, alias));
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
-        catalog.commitPlan(planner -> planner.createIndex(providedName, definition));
+        // Date math can give another name each time that it is resolved.
+        AtomicReference<String> createdName = new AtomicReference<>();
+        catalog.commitPlan(planner -> createdName.set(planner.createIndex(providedName, definition)));
+        String name = requireNonNull(createdName.get());
         boolean isActive = minimumCopies == 0 || catalog.waitForActiveShards(name, minimumCopies, timeout);
         return RestResponse.ofJson(Json.MAPPER
                 .createObjectNode()
@@ -175,6 +184,7 @@ public final class IndexEndpoints {
                 IndexSettings.NUMBER_OF_REPLICAS.key(),
                 Integer.toString(index.settings().getReplicaCount()));
         values.remove(LifecyclePolicy.START_DATE.key());
+        values.remove(AliasFence.EPOCH.key());
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));
         values.put("index.provided_name", index.name());
         values.put("index.uuid", Long.toString(index.indexId()));
@@ -199,7 +209,7 @@ public final class IndexEndpoints {
         boolean isFlat = request.getBooleanParameter("flat_settings", false);
         ObjectNode root = Json.MAPPER.createObjectNode();
         values.forEach((key, value) -> {
-            if (patterns.isEmpty() || Wildcards.matchesAny(patterns, key)) {
+            if (patterns.isEmpty() || Wildcards.isSelected(patterns, key)) {
                 putSetting(root, key, value, isFlat);
             }
         });
@@ -268,6 +278,6 @@ public final class IndexEndpoints {
             indices.forEach(index -> shardIds.addAll(index.getShardIds()));
             return indices.stream().map(change).toList();
         });
-        return catalog.waitForPrimaries(shardIds, timeout);
+        return catalog.getMetadataAccess().waitForPrimaries(shardIds, timeout);
     }
 }

@@ -32,7 +32,7 @@ public record ReplicationEndpoints(Catalog catalog, AdminService admin) {
     private static final int MAX_PAGE_SIZE = 100_000;
 
     public void register(Router router) {
-        router.addRoute(Privilege.READ, "GET", "/{index}/_operations")
+        router.addRoute(Privilege.READ_HISTORY, "GET", "/{index}/_operations")
                 .acceptParameters("shard", "from_seq_no", "size", "preference")
                 .handleBlocking(this::readOperations);
         router.addRoute(Privilege.ADMIN, "POST", "/_verify", "/{index}/_verify")

@@ -144,9 +144,10 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
             ClusterMetadata metadata, RestRequest request, Resource resource) {
         String names = request.getParameter("name", "*");
         Map<String, JsonNode> values = resource.entries.getValues(metadata);
-        values.keySet().removeIf(name -> !Wildcards.matchesAny(List.of(names.split(",")), name));
+        values.keySet().removeIf(name -> !Wildcards.isSelected(List.of(names.split(",")), name));
         if (values.isEmpty()
-                && (!Wildcards.isPattern(names) || request.getMethod().equals("HEAD"))) {
+                && ((!Wildcards.isPattern(names) && !names.equals("_all"))
+                        || request.getMethod().equals("HEAD"))) {
             throw new StoreException(
                     404, "resource_not_found_exception", resource.entries.getKind() + " [" + names + "] not found");
         }

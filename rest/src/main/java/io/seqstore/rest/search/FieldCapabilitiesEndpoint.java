@@ -32,7 +32,7 @@ record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
             new Capability("_seq_no", "_seq_no", true, true), new Capability("_source", "_source", false, false));
 
     void register(Router router) {
-        router.addRoute(Privilege.READ, "GET,POST", "/_field_caps", "/{index}/_field_caps")
+        router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET,POST", "/_field_caps", "/{index}/_field_caps")
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .acceptParameters("fields", "include_unmapped", "types")
                 .handleBlocking(this::getCapabilities);

@@ -6,10 +6,12 @@ import io.seqstore.common.Wildcards;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.search.query.JsonFields;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Privileges on the cluster and on index patterns, in Elasticsearch's JSON form. */
 record Role(List<String> cluster, List<IndexGrant> indices) {
@@ -17,14 +19,22 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
     static final String ALL = "all";
 
     private static final Set<Privilege> CLUSTER_MANAGEMENT = Set.of(Privilege.CLUSTER_MONITOR, Privilege.CLUSTER_ADMIN);
-    private static final Set<Privilege> INDEX_ADMINISTRATION = Set.of(Privilege.READ, Privilege.WRITE, Privilege.ADMIN);
+    private static final Set<Privilege> INDEX_ADMINISTRATION = Arrays.stream(Privilege.values())
+            .filter(Privilege::isIndexPrivilege)
+            .collect(Collectors.toUnmodifiableSet());
     private static final Map<String, Set<Privilege>> CLUSTER_PRIVILEGES =
             Map.of("monitor", Set.of(Privilege.CLUSTER_MONITOR), "manage", CLUSTER_MANAGEMENT, ALL, CLUSTER_MANAGEMENT);
     private static final Map<String, Set<Privilege>> INDEX_PRIVILEGES = Map.of(
+            "view_index_metadata",
+            Set.of(Privilege.VIEW_INDEX_METADATA),
             "read",
-            Set.of(Privilege.READ),
+            Set.of(Privilege.VIEW_INDEX_METADATA, Privilege.READ),
+            "read_history",
+            Set.of(Privilege.READ_HISTORY),
+            "create_doc",
+            Set.of(Privilege.CREATE_DOC),
             "write",
-            Set.of(Privilege.WRITE),
+            Set.of(Privilege.CREATE_DOC, Privilege.WRITE),
             "admin",
             INDEX_ADMINISTRATION,
             ALL,

@@ -18,6 +18,7 @@ import io.seqstore.rest.http.Router;
 import io.seqstore.search.query.JsonFields;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class SnapshotEndpoints {
     private static final String SNAPSHOT_PATH = REPOSITORY_PATH + "/{snapshot}";
     private static final String WAIT_PARAMETER = "wait_for_completion";
     private static final String GLOBAL_STATE_FIELD = "include_global_state";
+    private static final String VERIFY_FIELD = "verify_reused_files";
 
     private final SnapshotService service;
 
@@ -97,8 +99,8 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse createSnapshot(RestRequest request) throws IOException {
-        JsonFields fields =
-                JsonFields.ofSupportedKeys("snapshot", request.parseJsonBody(), "indices", GLOBAL_STATE_FIELD);
+        JsonFields fields = JsonFields.ofSupportedKeys(
+                "snapshot", request.parseJsonBody(), "indices", GLOBAL_STATE_FIELD, VERIFY_FIELD);
         CompletableFuture<Snapshot> completion = service.startSnapshot(
                 openRepository(request),
                 IndexNames.resolveDateMath(request.getRequiredParameter("snapshot")),
@@ -112,26 +114,41 @@ public final class SnapshotEndpoints {
                                 .stream()
                                 .map(metadata::getIndex)
                                 .toList(),
-                fields.getBoolean(GLOBAL_STATE_FIELD, true));
+                fields.getBoolean(GLOBAL_STATE_FIELD, true),
+                fields.getBoolean(VERIFY_FIELD, true));
         return respondToStart(request, () -> renderSnapshot(completion.join()));
     }
 
     private RestResponse listSnapshots(RestRequest request) throws IOException {
-        List<Snapshot> snapshots = selectByName(
-                openRepository(request).listSnapshots(),
-                snapshot -> List.of(snapshot.name()),
-                request.getRequiredParameter("snapshot"),
-                Repository::createMissingError);
+        List<ObjectNode> snapshots = renderSnapshots(request, SnapshotEndpoints::renderSnapshot);
         ObjectNode response = Json.MAPPER.createObjectNode();
-        response.putArray("snapshots")
-                .addAll(snapshots.stream()
-                        .map(SnapshotEndpoints::renderSnapshot)
-                        .toList());
+        response.putArray("snapshots").addAll(snapshots);
         return RestResponse.ofJson(response.put("total", snapshots.size()).put("remaining", 0));
     }
 
+    /** Renders the snapshots that the request names, oldest first. */
+    private List<ObjectNode> renderSnapshots(RestRequest request, Function<Snapshot, ObjectNode> renderer)
+            throws IOException {
+        Repository repository = openRepository(request);
+        Set<String> names = Set.copyOf(selectByName(
+                repository.listSnapshotNames(),
+                List::of,
+                request.getRequiredParameter("snapshot"),
+                Repository::createMissingError));
+        List<Map.Entry<Long, ObjectNode>> rendered = new ArrayList<>();
+        repository.visitSnapshots(names::contains, snapshot -> {
+            ObjectNode description = renderer.apply(snapshot);
+
+            rendered.add(Map.entry(snapshot.startMillis(), description));
+        });
+        return rendered.stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
     private RestResponse deleteSnapshot(RestRequest request) throws IOException {
-        openRepository(request).deleteSnapshot(request.getRequiredParameter("snapshot"));
+        service.deleteSnapshot(openRepository(request), request.getRequiredParameter("snapshot"));
         return RestResponse.ofAcknowledged();
     }
 

@@ -36,6 +36,7 @@ public final class Coverage {
         OLD_DISK,
         FORCED_PROMOTION,
         INDEX_DELETION,
+        WRITE_THROUGH_MOVED_ALIAS,
         WRITE_WITH_A_NODE_DOWN
     }
 

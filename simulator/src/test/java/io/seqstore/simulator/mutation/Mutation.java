@@ -15,6 +15,14 @@ enum Mutation {
             "pendingSyncs.add(new PendingSync(appendedPosition, term, reconciledTerm, fromSeqNo, toSeqNo, -1));",
             "durableSlots.addRange(fromSeqNo, toSeqNo);"),
     ACKNOWLEDGE_WITHOUT_REPLICAS("primary/ReplicationGroup", "peer.isRequired() && !slots.isEmpty()", "false"),
+    NO_ALIAS_FENCE("primary/AliasFence", "request.getAliasEpoch() < getEpoch(index)", "false"),
+    ALIAS_MOVE_WITHOUT_PRIMARIES(
+            "primary/PrimaryConfirmation", "informedNodeFilter.apply(primaryNodes).containsAll(primaryNodes)", "true"),
+
+    REFUSE_STORED_ALIAS_WRITE(
+            "primary/VersionResolver",
+            "if (heldSeqNo >= 0) { resolver.recoverResults(heldSeqNo);",
+            "if (AliasFence.isStale(request, copy.getIndex())) { resolver.isFenced = true; } else if (heldSeqNo >= 0) { resolver.recoverResults(heldSeqNo);"),
     NO_FENCING("OpenCopy", "isInstalling() || message.term() < log.getTerm()", "isInstalling()"),
     NO_ROLLBACK("log/CopyLog", "heldSlots.findOverlap(firstSeqNo, toSeqNo).countMembers()", "0"),
     NO_VOIDS_AT_PROMOTION("primary/PrimaryRole", "(log.getTerm() == 1 ? 0 : copy.getLimits().window())", "0"),

@@ -260,8 +260,12 @@ public final class TestCluster implements AutoCloseable {
         return getClient().withTimeout(STATUS_REQUEST_TIMEOUT).get(path).requireSuccess();
     }
 
+    public long getProcessId(String name) {
+        return processes.findProcess(getNode(name)).orElseThrow().pid();
+    }
+
     private void sendSignal(String name, String signal) throws IOException, InterruptedException {
-        long pid = processes.findProcess(getNode(name)).orElseThrow().pid();
+        long pid = getProcessId(name);
         int exitCode = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
                 .start()
                 .waitFor();

@@ -178,6 +178,100 @@ class SecuredClusterIT {
     }
 
     @Test
+    void namesNoIndexBehindAnAliasOfAnotherTenant() {
+        JsonClient tenant = createIndexKey("logs-*", "all");
+        for (JsonResponse response : List.of(
+                tenant.get("/logs-alias/_search"),
+                tenant.get("/logs-alias/_doc/1"),
+                tenant.get("/logs-alias/_mapping"),
+                tenant.get("/logs-alias"),
+                tenant.get("/logs-alias/_field_caps?fields=*"),
+                tenant.get("/logs-alias/_operations"),
+                tenant.get("/_resolve/index/logs-alias"),
+                tenant.get("/_cluster/health/logs-alias"),
+                tenant.get("/_cat/count/logs-alias"),
+                tenant.get("/_data_stream/logs-alias"),
+                tenant.get("/logs-alias/_alias"),
+                tenant.put("/logs-alias/_doc/1", DOCUMENT),
+                tenant.post("/logs-alias/_bulk", "{\"index\": {}}\n{}\n"),
+                tenant.post("/logs-alias/_mget", "{\"ids\": [\"1\"]}"),
+                tenant.post("/logs-alias/_msearch", "{}\n{}\n"),
+                tenant.post("/logs-alias/_delete_by_query", "{\"query\": {\"match_all\": {}}}"),
+                tenant.post("/logs-alias/_rollover"),
+                tenant.delete("/logs-alias"))) {
+            assertThat(response.text())
+                    .as(response.request())
+                    .contains("security_exception")
+                    .doesNotContain("private");
+        }
+        for (String path :
+                List.of("/_alias", "/_alias/logs-alias", "/_resolve/index/*", "/_cluster/health?level=shards")) {
+            assertThat(tenant.get(path).text()).as(path).doesNotContain("private");
+        }
+    }
+
+    @Test
+    void historyNeedsItsOwnPrivilege() {
+        admin.put("/history/_doc/1", "{\"erased\": true}").requireSuccess();
+        admin.delete("/history/_doc/1?refresh=true").requireSuccess();
+
+        JsonResponse refusal = createIndexKey("history", "read").get("/history/_operations");
+
+        assertThat(refusal.status()).isEqualTo(403);
+        assertThat(refusal.text()).contains("read_history").doesNotContain("erased");
+        assertThat(createIndexKey("history", "read_history")
+                        .get("/history/_operations")
+                        .text())
+                .contains("erased");
+        assertThat(createIndexKey("other", "read_history")
+                        .get("/history/_operations")
+                        .status())
+                .isEqualTo(403);
+    }
+
+    @Test
+    void createDocOnlyAddsDocuments() {
+        JsonClient appender = createIndexKey("appended", "create_doc");
+
+        JsonNode items = appender.post("/appended/_bulk", """
+                {"create": {"_id": "1"}}
+                {}
+                {"index": {}}
+                {}
+                {"index": {"_id": "1"}}
+                {}
+                {"update": {"_id": "1"}}
+                {"doc": {"a": 1}}
+                {"delete": {"_id": "1"}}
+                """).requireSuccess().path("items");
+
+        assertThat(items.findValuesAsText("status")).containsExactly("201", "201", "403", "403", "403");
+        assertThat(appender.delete("/appended/_doc/1").status()).isEqualTo(403);
+        assertThat(appender.post("/appended/_delete_by_query", "{\"query\": {\"match_all\": {}}}")
+                        .status())
+                .isEqualTo(403);
+        assertThat(appender.get("/appended/_doc/1").status()).isEqualTo(403);
+        assertThat(admin.get("/appended/_doc/1")
+                        .requireSuccess()
+                        .path("_version")
+                        .asInt())
+                .isOne();
+    }
+
+    @Test
+    void viewIndexMetadataShowsNoDocument() {
+        JsonClient viewer = createIndexKey("logs-a", "view_index_metadata");
+        for (String path :
+                List.of("", "/_mapping", "/_mapping/field/*", "/_settings", "/_alias", "/_field_caps?fields=*")) {
+            viewer.get("/logs-a" + path).requireSuccess();
+            assertThat(viewer.get("/private" + path).status()).as(path).isEqualTo(403);
+        }
+        for (String path : List.of("/_search", "/_count", "/_doc/1", "/_operations")) {
+            assertThat(viewer.get("/logs-a" + path).status()).as(path).isEqualTo(403);
+        }
+    }
+
+    @Test
     void clusterManagerCannotCreateCredentials() {
         JsonClient manager = createApiKey("manager", "1d", "{\"cluster\": [\"manage\"]}");
         assertThat(manager.put("/_index_template/unused", "{\"index_patterns\": [\"unused-*\"]}")
@@ -320,6 +414,13 @@ class SecuredClusterIT {
                             .get("/_cluster/health?wait_for_status=green&wait_for_nodes=3&timeout=5s")
                             .requireSuccess());
         }
+    }
+
+    private static JsonClient createIndexKey(String indexPattern, String privilege) {
+        return createApiKey(
+                privilege,
+                "1d",
+                "{\"indices\": [{\"names\": [\"%s\"], \"privileges\": [\"%s\"]}]}".formatted(indexPattern, privilege));
     }
 
     private static JsonClient createApiKey(String name, String expiration, String role) {

@@ -1,0 +1,192 @@
+package io.seqstore.tests.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Snapshots that meet I/O errors, damaged files and concurrent changes of their indices. */
+class SnapshotFaultIT {
+    private static final String REPOSITORY = "/_snapshot/backups";
+    private static final String WAIT = "?wait_for_completion=true";
+
+    @TempDir
+    Path sharedDirectory;
+
+    /** strace makes one kind of system call on one path of the repository fail while the deletion runs. */
+    @Test
+    @Tag("external")
+    @EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
+    void deletionThatMeetsAnIoErrorKeepsTheOtherSnapshots() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            createSnapshot(client, "new");
+            int round = 0;
+            for (String path : List.of("snapshots", "snapshots/new.snapshot")) {
+                for (String systemCalls :
+                        List.of("?access,faccessat,?faccessat2", "%%stat", "openat", "getdents64,read,pread64")) {
+                    createSnapshot(client, "old-" + ++round);
+                    Process tracer = injectIoErrors(cluster, systemCalls, path);
+                    try {
+                        client.delete(REPOSITORY + "/old-" + round);
+                    } finally {
+                        tracer.destroy();
+                        tracer.waitFor();
+                    }
+                    assertThat(restoreAndCount(client, "new", "restored-" + round))
+                            .as("%s on %s", systemCalls, path)
+                            .isOne();
+                    client.delete("/restored-" + round).requireSuccess();
+                }
+            }
+        }
+    }
+
+    @Test
+    void snapshotOmitsAnIndexThatIsDeletedWhileItRuns() throws Exception {
+        try (TestCluster cluster = startCluster(3)) {
+            cluster.getClient().put("/logs/_doc/1", "{}").requireSuccess();
+            cluster.getClient()
+                    .put("/expired", "{\"settings\": {\"number_of_replicas\": 0}}")
+                    .requireSuccess();
+            cluster.waitForGreen();
+            // The snapshot retries the shard of the stopped node, so it is still running at the deletion.
+            cluster.stopNodes(cluster.findPrimaryNode("expired", 0));
+            JsonClient client = cluster.getClient();
+            client.put(REPOSITORY + "/first", null).requireSuccess();
+
+            client.delete("/expired?accept_data_loss=true").requireSuccess();
+
+            Polling.waitUntil(
+                    "the snapshot has ended",
+                    () -> !client.get(REPOSITORY + "/first").text().contains("IN_PROGRESS"));
+            JsonNode snapshot =
+                    client.get(REPOSITORY + "/first").requireSuccess().at("/snapshots/0");
+            assertThat(snapshot.path("state").asText()).as("%s", snapshot).isEqualTo("SUCCESS");
+            assertThat(snapshot.path("indices")).extracting(JsonNode::asText).containsExactly("logs");
+            assertThat(snapshot.path("reason").asText()).contains("[expired]");
+            assertThat(restoreAndCount(client, "first", "restored")).isOne();
+        }
+    }
+
+    @Test
+    void streamRollsOverPastARestoredGeneration() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            client.post("/logs-app-default/_doc", "{}").requireSuccess();
+            String secondIndex = client.post("/logs-app-default/_rollover")
+                    .requireSuccess()
+                    .path("new_index")
+                    .asText();
+            client.post("/logs-app-default/_doc", "{}").requireSuccess();
+            createSnapshot(client, "first");
+            client.delete("/_data_stream/logs-app-default").requireSuccess();
+            client.post("/logs-app-default/_doc", "{}").requireSuccess();
+            client.post(REPOSITORY + "/first/_restore" + WAIT, Map.of("indices", secondIndex))
+                    .requireSuccess();
+
+            assertThat(client.post("/logs-app-default/_rollover")
+                            .requireSuccess()
+                            .path("new_index")
+                            .asText())
+                    .endsWith("-000003");
+
+            client.put("/_ilm/policy/logs", """
+                    {"policy": {"phases": {"hot": {"actions": {"rollover": {"max_age": "30d"}}},
+                                           "delete": {"actions": {"delete": {}}}}}}""").requireSuccess();
+            Polling.waitUntil(
+                    "the policy deletes the restored index",
+                    () -> client.get("/" + secondIndex).status() == 404);
+        }
+    }
+
+    @Test
+    void snapshotReusesNoDamagedIncrementAndIsNotDeletedDuringItsRestore() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            createSnapshot(client, "first");
+            try (Stream<Path> files = Files.list(sharedDirectory.resolve("cluster/increments"))) {
+                Path increment = files.findAny().orElseThrow();
+                byte[] content = Files.readAllBytes(increment);
+                content[content.length - 1] ^= 1;
+                Files.write(increment, content);
+            }
+            client.put("/logs/_doc/2", "{}").requireSuccess();
+
+            createSnapshot(client, "second");
+
+            assertThat(restoreAndCount(client, "second", "restored")).isEqualTo(2);
+            client.delete("/logs").requireSuccess();
+            assertThat(client.post(REPOSITORY + "/first/_restore" + WAIT).text())
+                    .contains("corrupt");
+            assertThat(client.delete(REPOSITORY + "/first").text()).contains("is being restored");
+            client.delete("/logs").requireSuccess();
+            client.delete(REPOSITORY + "/first").requireSuccess();
+        }
+    }
+
+    @Test
+    void refusesALocationWithANulCharacter() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonResponse response = cluster.getClient()
+                    .put("/_snapshot/invalid", Map.of("type", "fs", "settings", Map.of("location", "a\0b")));
+            assertThat(response.status()).isEqualTo(400);
+            assertThat(response.text()).contains("[location]");
+        }
+    }
+
+    private Process injectIoErrors(TestCluster cluster, String systemCalls, String path) throws IOException {
+        Process tracer = new ProcessBuilder(
+                        System.getenv("SEQSTORE_TEST_TOOLS") + "/strace/bin/strace",
+                        "--follow-forks",
+                        "--output=" + sharedDirectory.resolve("strace.log"),
+                        "--attach=" + cluster.getProcessId("node-1"),
+                        "--trace-path=" + sharedDirectory.resolve("cluster").resolve(path),
+                        "--inject=" + systemCalls + ":error=EIO")
+                .start();
+        assertThat(tracer.errorReader().readLine()).contains("attached");
+        return tracer;
+    }
+
+    private TestCluster startCluster(int nodeCount) throws IOException, InterruptedException {
+        TestCluster cluster = TestCluster.builder(nodeCount)
+                .withSetting("path.repo", sharedDirectory.toString())
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .start();
+        cluster.getClient()
+                .put(REPOSITORY, Map.of("type", "fs", "settings", Map.of("location", "cluster")))
+                .requireSuccess();
+        return cluster;
+    }
+
+    private static void createSnapshot(JsonClient client, String name) {
+        client.put(REPOSITORY + "/" + name + WAIT, null).requireSuccess();
+    }
+
+    private static long restoreAndCount(JsonClient client, String snapshotName, String targetName) {
+        client.post(
+                        REPOSITORY + "/" + snapshotName + "/_restore" + WAIT,
+                        Map.of("indices", "logs", "rename_pattern", ".+", "rename_replacement", targetName))
+                .requireSuccess();
+        client.post("/" + targetName + "/_refresh").requireSuccess();
+        return client.get("/" + targetName + "/_count")
+                .requireSuccess()
+                .required("count")
+                .asLong();
+    }
+}

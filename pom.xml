@@ -14,6 +14,7 @@
     <module>transport</module>
     <module>search</module>
     <module>controller</module>
+    <module>migration</module>
     <module>node</module>
     <module>rest</module>
     <module>client</module>
@@ -90,6 +91,11 @@
       <dependency>
         <groupId>io.seqstore</groupId>
         <artifactId>seqstore-controller</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.seqstore</groupId>
+        <artifactId>seqstore-migration</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

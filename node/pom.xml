@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-migration</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seqstore</groupId>
       <artifactId>seqstore-search</artifactId>
     </dependency>
     <dependency>

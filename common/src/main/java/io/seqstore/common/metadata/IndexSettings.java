@@ -103,6 +103,11 @@ public final class IndexSettings {
         return settings;
     }
 
+    /** Accepts whatever an earlier release has accepted. */
+    public static IndexSettings ofStoredValues(SortedMap<String, String> values) {
+        return new IndexSettings(values);
+    }
+
     public static String normalizeKey(String key) {
         return key.startsWith(PREFIX) ? key : PREFIX + key;
     }

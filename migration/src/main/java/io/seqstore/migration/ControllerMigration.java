@@ -1,0 +1,118 @@
+package io.seqstore.migration;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.NodeAddress;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.controller.protocol.RuntimeFile;
+import io.seqstore.controller.raft.DirectoryState;
+import io.seqstore.controller.raft.EntryId;
+import io.seqstore.controller.raft.RaftDirectory;
+import io.seqstore.controller.raft.RaftLog;
+import io.seqstore.migration.ratis.RatisDirectory;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.FileFormat;
+import io.seqstore.storage.io.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Converts {@code path.data/controller} of release 0.1.0 before the controller starts. The new log appears atomically, and
+ * the old directory is only renamed, afterwards, so an interrupted migration is repeated by the next start.
+ */
+public final class ControllerMigration {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerMigration.class);
+    private static final String OLD_DIRECTORY_NAME = "controller";
+    private static final Pattern FINGERPRINT = Pattern.compile("\\{ctime=(.+), ino=(\\d+)}");
+
+    private final Disk disk;
+    private final Path dataDirectory;
+    private final Path oldDirectory;
+    private final RuntimeFile oldProgressRecord;
+    private final RaftDirectory target;
+
+    ControllerMigration(Disk disk, Path dataDirectory, RuntimeFile oldProgressRecord, RaftDirectory target) {
+        this.disk = disk;
+        this.dataDirectory = dataDirectory;
+        this.oldProgressRecord = oldProgressRecord;
+        this.target = target;
+        oldDirectory = dataDirectory.resolve(OLD_DIRECTORY_NAME);
+    }
+
+    public static ControllerMigration create(String nodeName, Path dataDirectory, Path runtimeDirectory) {
+        return new ControllerMigration(
+                new LocalDisk(),
+                dataDirectory,
+                new RuntimeFile(runtimeDirectory, nodeName, dataDirectory.resolve(OLD_DIRECTORY_NAME)),
+                RaftDirectory.createLocal(nodeName, dataDirectory, runtimeDirectory));
+    }
+
+    /** Does nothing unless the old directory exists. The caller must hold the lock of the data directory. */
+    public void migrateDirectory(List<NodeAddress> configuredVoters) throws IOException {
+        if (!disk.exists(oldDirectory)) {
+            return;
+        }
+        if (!target.hasLog()) {
+            RatisDirectory source = RatisDirectory.read(disk, oldDirectory);
+            source.getDefects().forEach(defect -> LOG.warn("in [{}], {}", oldDirectory, defect));
+            RaftLog log = LogConverter.convertLog(source, configuredVoters);
+            DirectoryState state = classifyDirectory(source);
+            target.writeLog(log, state);
+            LOG.info(
+                    "converted the metadata log of release 0.1.0: term={}, lastIndex={}, directoryState={}",
+                    log.term(),
+                    log.getLastEntry().index(),
+                    state);
+        }
+        // The record would vouch for a restored image of the old directory, although the new log has grown.
+        oldProgressRecord.deleteRecord();
+        Path backupDirectory = dataDirectory.resolve("controller-0.1.0");
+        for (int number = 2; disk.exists(backupDirectory); number++) {
+            backupDirectory = dataDirectory.resolve("controller-0.1.0-" + number);
+        }
+        disk.rename(oldDirectory, backupDirectory);
+        disk.syncDirectory(dataDirectory);
+    }
+
+    DirectoryState classifyDirectory(RatisDirectory source) throws IOException {
+        if (!source.getDefects().isEmpty() || !hasOriginalMarker()) {
+            return DirectoryState.REPLACED;
+        }
+        WireReader progress = oldProgressRecord.readRecord();
+        if (progress == null) {
+            return DirectoryState.UNVERIFIED;
+        }
+        var lastEntry = new EntryId(source.getLastTerm(), source.getLastIndex());
+        return source.getTerm() >= progress.readLong()
+                        && lastEntry.compareTo(new EntryId(progress.readLong(), progress.readLong())) >= 0
+                ? DirectoryState.CURRENT
+                : DirectoryState.REPLACED;
+    }
+
+    /** A copy of the marker has another inode, or was created after the recorded time. A change of owner keeps both. */
+    private boolean hasOriginalMarker() throws IOException {
+        Path marker = oldDirectory.resolve("marker");
+        try {
+            Matcher fingerprint = FINGERPRINT.matcher(FileFormat.CLUSTER_STATE
+                    .readFile(disk, oldDirectory.resolve("marker.fingerprint"))
+                    .readString());
+            return fingerprint.matches()
+                    && fingerprint
+                            .group(2)
+                            .equals(Files.getAttribute(marker, "unix:ino").toString())
+                    && !((FileTime) Files.getAttribute(marker, "creationTime"))
+                            .toInstant()
+                            .isAfter(Instant.parse(fingerprint.group(1)));
+        } catch (NoSuchFileException | CorruptDataException e) {
+            return false;
+        }
+    }
+}

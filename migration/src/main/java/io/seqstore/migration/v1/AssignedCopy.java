@@ -1,0 +1,112 @@
+package io.seqstore.migration.v1;
+
+import io.seqstore.common.wire.WireReader;
+
+/**
+ * A copy that a node must keep. A node holds at most one copy of a shard, and deletes it once it is no longer assigned.
+ *
+ * @param copyId positive and unique in the cluster
+ * @param replacedCopyId the copy that retires once this one is in sync, or 0
+ * @param retiring the primary must remove this copy from the in-sync set, after which it is unassigned
+ * @param failed the copy is in the in-sync set but reported itself unusable. Its removal or a restart clears the flag.
+ * @param outOfSyncSinceMillis controller time at which the copy left the in-sync set or was assigned; 0 while in sync
+ * @param mayHaveMissedWrites the shard was writable at some time since the copy left the in-sync set, or the
+ *     copy is new, has failed or is on a replaced disk
+ * @param mayBeEmpty the copy has not been in sync since it was assigned or since its disk was replaced
+ */
+public record AssignedCopy(
+        long copyId,
+        String nodeName,
+        long replacedCopyId,
+        boolean retiring,
+        boolean failed,
+        long outOfSyncSinceMillis,
+        boolean mayHaveMissedWrites,
+        boolean mayBeEmpty) {
+    private static final int MISSED_WRITES_FLAG = 1;
+    private static final int EMPTY_FLAG = 2;
+
+    /** Returns the assignment of a copy that has never been in sync. */
+    public static AssignedCopy of(long copyId, String nodeName) {
+        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false, true);
+    }
+
+    public AssignedCopy withReplacedCopyId(long newReplacedCopyId) {
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                newReplacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty);
+    }
+
+    public AssignedCopy withRetiring(boolean newRetiring) {
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                newRetiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty);
+    }
+
+    public AssignedCopy withFailed(boolean newFailed) {
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                newFailed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty);
+    }
+
+    public AssignedCopy withSyncState(long newOutOfSyncSinceMillis, boolean newMayHaveMissedWrites) {
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                newOutOfSyncSinceMillis,
+                newMayHaveMissedWrites,
+                mayBeEmpty);
+    }
+
+    public AssignedCopy withMayBeEmpty(boolean newMayBeEmpty) {
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                newMayBeEmpty);
+    }
+
+    public static AssignedCopy readFrom(WireReader reader) {
+        long copyId = reader.readVarLong();
+        String nodeName = reader.readString().intern();
+        long replacedCopyId = reader.readVarLong();
+        boolean retiring = reader.readBoolean();
+        boolean failed = reader.readBoolean();
+        long outOfSyncSinceMillis = reader.readVarLong();
+        int flags = reader.readByte();
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                (flags & MISSED_WRITES_FLAG) != 0,
+                (flags & EMPTY_FLAG) != 0);
+    }
+}

@@ -1,0 +1,111 @@
+package io.seqstore.migration.v1;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.wire.WireReader;
+import java.util.List;
+
+/** An input of {@link ControllerStateMachine}. Applying a command twice in a row has the effect of applying it once. */
+public sealed interface Command {
+    static Command readFrom(WireReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case 0 -> new Tick();
+            case 1 -> new InitializeCluster(reader.readString());
+            case 2 ->
+                new RegisterNode(
+                        NodeDescriptor.readFrom(reader),
+                        reader.readVarLong(),
+                        reader.readLong(),
+                        reader.readString(),
+                        reader.readVarLong(),
+                        reader.readLong());
+            case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
+            case 4 -> new RecordLogPosition(reader.readString(), reader.readVarLong(), reader.readLong());
+            case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
+            case 6 -> new ReportCopy(CopyReport.readFrom(reader));
+            case 7 -> new Transaction(reader.readLong(), reader.readList(MetadataChange::readFrom));
+            case 8 -> new SetDraining(reader.readString(), reader.readBoolean());
+            case 9 -> new SetDiskState(reader.readString(), reader.readEnum(DiskState.values()));
+            case 10 -> new RemoveNode(reader.readString());
+            case 11 -> new MoveCopy(reader.readShardId(), reader.readString(), reader.readString());
+            case 12 -> new MovePrimary(reader.readShardId(), reader.readString());
+            case 13 -> new PromoteStaleCopy(reader.readShardId(), reader.readVarLong(), reader.readString());
+            case 14 -> new AcceptMetadataLoss(reader.readLong());
+            case 15 -> new SetLinksImpaired(reader.readString(), reader.readBoolean());
+            default -> throw new CorruptDataException("unknown controller command tag=" + tag);
+        };
+    }
+
+    /** Only advances time. */
+    record Tick() implements Command {}
+
+    /** Sets the cluster uuid unless it is set. */
+    record InitializeCluster(String clusterUuid) implements Command {}
+
+    /**
+     * Starts a new incarnation, which is the result's value.
+     *
+     * @param previousIncarnation the node's incarnation in the metadata, or 0. It rejects the delayed registration of a
+     *     dead process.
+     * @param processId random per process; identifies a retry
+     * @param diskId random per data directory
+     * @param diskIncarnation the last incarnation that ran on the disk. Each one records itself there before it sends anything.
+     * @param logPosition the durable log position before this process appended anything
+     */
+    record RegisterNode(
+            NodeDescriptor descriptor,
+            long previousIncarnation,
+            long processId,
+            String diskId,
+            long diskIncarnation,
+            long logPosition)
+            implements Command {}
+
+    record SetNodeState(String nodeName, long incarnation, NodeState state) implements Command {}
+
+    record RecordLogPosition(String nodeName, long incarnation, long logPosition) implements Command {}
+
+    record ChangeInSyncSet(InSyncRequest request) implements Command {}
+
+    record ReportCopy(CopyReport report) implements Command {}
+
+    /** {@code transactionId} is random and identifies a retry. */
+    record Transaction(long transactionId, List<MetadataChange> changes) implements Command {}
+
+    record SetDraining(String nodeName, boolean draining) implements Command {}
+
+    record SetDiskState(String nodeName, DiskState diskState) implements Command {}
+
+    record SetLinksImpaired(String nodeName, boolean linksImpaired) implements Command {}
+
+    /** Deletes an absent node, so that its copies are rebuilt without further delay. */
+    record RemoveNode(String nodeName) implements Command {}
+
+    /** Builds a copy on {@code targetNode}, then retires the one on {@code sourceNode}. */
+    record MoveCopy(ShardId shardId, String sourceNode, String targetNode) implements Command {}
+
+    /** Asks the primary to hand off to the started copy on {@code targetNode}. */
+    record MovePrimary(ShardId shardId, String targetNode) implements Command {}
+
+    /**
+     * Continues from metadata that may lack committed changes. It skips every number that those can have assigned, and
+     * chooses each shard's primary again. {@code acceptanceId} is random and identifies a retry.
+     */
+    record AcceptMetadataLoss(long acceptanceId) implements Command {
+        /** Exceeds the number of versions, incarnations, ids and terms that the lost changes can have assigned. */
+        static final long SKIPPED_COUNT = 10_000_000;
+
+        /** Names the metadata entry that records this command. */
+        EntryKey getEntryKey() {
+            return new EntryKey("accepted_metadata_loss", Long.toHexString(acceptanceId));
+        }
+
+        public boolean isAppliedIn(ClusterMetadata metadata) {
+            return metadata.findEntry(getEntryKey().kind(), getEntryKey().name()) != null;
+        }
+    }
+
+    /** Ends history {@code historyId} and starts a new one from whatever {@code nodeName} holds. May lose data. */
+    record PromoteStaleCopy(ShardId shardId, long historyId, String nodeName) implements Command {}
+}

@@ -1,0 +1,46 @@
+package io.seqstore.migration.v1;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.wire.WireReader;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An index, without the state of its shards.
+ *
+ * @param indexId never reused, so an index that is deleted and created again has other shard ids
+ * @param mappings every mapping version; the list index is the version, starting at 0
+ */
+public record IndexMetadata(
+        long indexId, String name, long creationTimeMillis, IndexSettings settings, List<MappingVersion> mappings) {
+    public IndexMetadata {
+        mappings = List.copyOf(mappings);
+    }
+
+    public int getShardCount() {
+        return settings.getShardCount();
+    }
+
+    public List<ShardId> getShardIds() {
+        return IntStream.range(0, getShardCount())
+                .mapToObj(shardNumber -> new ShardId(indexId, shardNumber))
+                .toList();
+    }
+
+    public int getMappingVersion() {
+        return mappings.size() - 1;
+    }
+
+    public String getMappingJson() {
+        return mappings.getLast().mappingJson();
+    }
+
+    public static IndexMetadata readFrom(WireReader reader) {
+        return new IndexMetadata(
+                reader.readVarLong(),
+                reader.readString(),
+                reader.readVarLong(),
+                IndexSettings.readFrom(reader),
+                reader.readList(MappingVersion::readFrom));
+    }
+}

@@ -1,0 +1,175 @@
+package io.seqstore.migration.v1;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The validated settings of an index. Every key starts with {@code index.}. Immutable. */
+public final class IndexSettings {
+    public static final Setting<Integer> NUMBER_OF_SHARDS = Setting.ofInt("index.number_of_shards", 1, 1, 8192);
+    public static final Setting<Integer> NUMBER_OF_REPLICAS = Setting.ofInt("index.number_of_replicas", 2, 0, 15);
+    public static final Setting<Integer> MIN_IN_SYNC_COPIES = Setting.ofInt("index.min_in_sync_copies", 2, 1, 16);
+    public static final Setting<Duration> RETENTION_PERIOD =
+            new Setting<>("index.history.retention_period", "12h", IndexSettings::parseNonNegativeDuration);
+    public static final Setting<Duration> DELAYED_TIMEOUT =
+            new Setting<>("index.unassigned.node_left.delayed_timeout", "10m", IndexSettings::parseNonNegativeDuration);
+    public static final Setting<Duration> GC_DELETES = Setting.ofDuration("index.gc_deletes", "60s");
+    public static final Setting<Duration> REFRESH_INTERVAL = Setting.ofDuration("index.refresh_interval", "1s");
+    public static final Setting<Integer> MAX_RESULT_WINDOW =
+            Setting.ofInt("index.max_result_window", 10_000, 1, Integer.MAX_VALUE);
+    public static final Setting<Integer> TOTAL_FIELDS_LIMIT =
+            Setting.ofInt("index.mapping.total_fields.limit", 1_000, 0, 1_000_000);
+    public static final Setting<Boolean> HIDDEN = Setting.ofBoolean("index.hidden", false);
+
+    /** Set while a snapshot is being restored into the index. */
+    public static final String RESTORE_SOURCE_KEY = "index.restore.source";
+
+    /** The settings that have a type and a default. */
+    public static final List<Setting<?>> ALL = List.of(
+            NUMBER_OF_SHARDS,
+            NUMBER_OF_REPLICAS,
+            MIN_IN_SYNC_COPIES,
+            RETENTION_PERIOD,
+            DELAYED_TIMEOUT,
+            GC_DELETES,
+            REFRESH_INTERVAL,
+            MAX_RESULT_WINDOW,
+            TOTAL_FIELDS_LIMIT,
+            HIDDEN);
+
+    private static final String PREFIX = "index.";
+
+    /** Elasticsearch settings that are stored without validation. */
+    private static final Pattern STORED_KEYS =
+            Pattern.compile("index\\.(max_\\w+|codec|priority|format|mode|auto_expand_replicas|compound_format"
+                    + "|number_of_routing_shards|load_fixed_bitset_filters_eagerly|(analysis|analyze|append_only|allocation"
+                    + "|codec|fielddata|highlight|indexing|lifecycle|mapping|merge|queries|query|replication|requests"
+                    + "|routing|search|shard|soft_deletes|sort|store|translog|write)\\..+)");
+
+    /** Elasticsearch settings that would change results, and are accepted only when they are switched off. */
+    private static final Pattern UNSUPPORTED_KEYS = Pattern.compile(
+            "index\\.(default_pipeline|final_pipeline|lifecycle\\.(parse_)?origination_date|"
+                    + "append_only\\.enabled|mapping\\.ignore_above|blocks\\..+|analysis\\.normalizer\\.lowercase\\..+|"
+                    + "analysis\\.analyzer\\.(default|default_search|default_search_quoted|standard|simple|whitespace|keyword|stop|english)\\..+)");
+
+    /** Elasticsearch settings whose other values would change results. */
+    private static final Map<String, List<String>> SUPPORTED_VALUES = Map.of(
+            "index.mode", List.of("standard", "logsdb"),
+            "index.mapping.coerce", List.of("true"),
+            "index.mapping.source.mode", List.of("stored", "synthetic"),
+            "index.query.parse.allow_unmapped_fields", List.of("true"));
+
+    private final SortedMap<String, String> values;
+    private final int shardCount;
+    private final int replicaCount;
+    private final int minInSyncCopies;
+    private final long delayedTimeoutMillis;
+
+    private IndexSettings(SortedMap<String, String> values) {
+        this.values = Collections.unmodifiableSortedMap(values);
+        shardCount = get(NUMBER_OF_SHARDS);
+        replicaCount = get(NUMBER_OF_REPLICAS);
+        minInSyncCopies =
+                replicaCount >= 2 || values.containsKey(MIN_IN_SYNC_COPIES.key()) ? get(MIN_IN_SYNC_COPIES) : 1;
+        delayedTimeoutMillis = get(DELAYED_TIMEOUT).toMillis();
+    }
+
+    /** Validates {@code values}, whose keys may omit {@code index.}. Throws a status 400 error that names a bad key. */
+    public static IndexSettings parse(Map<String, String> values) {
+        SortedMap<String, String> normalized = new TreeMap<>();
+        new TreeMap<>(values).forEach((key, value) -> normalized.put(normalizeKey(key), value));
+        normalized.forEach(IndexSettings::validateValue);
+        IndexSettings settings = new IndexSettings(normalized);
+        if (settings.minInSyncCopies > settings.getCopyCount()) {
+            throw StoreException.ofIllegalArgument("index.min_in_sync_copies=" + settings.minInSyncCopies
+                    + " exceeds index.number_of_replicas + 1 = " + settings.getCopyCount());
+        }
+        return settings;
+    }
+
+    public static String normalizeKey(String key) {
+        return key.startsWith(PREFIX) ? key : PREFIX + key;
+    }
+
+    /** Returns the values that were set explicitly. */
+    public SortedMap<String, String> getValues() {
+        return values;
+    }
+
+    /** Parses the value on every call. */
+    public <T> T get(Setting<T> setting) {
+        return setting.parseValue(values.getOrDefault(setting.key(), setting.defaultValue()));
+    }
+
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    public int getCopyCount() {
+        return replicaCount + 1;
+    }
+
+    public int getMinInSyncCopies() {
+        return minInSyncCopies;
+    }
+
+    public long getDelayedTimeoutMillis() {
+        return delayedTimeoutMillis;
+    }
+
+    public static IndexSettings readFrom(WireReader reader) {
+        return new IndexSettings(readValues(reader));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof IndexSettings settings && values.equals(settings.values);
+    }
+
+    @Override
+    public int hashCode() {
+        return values.hashCode();
+    }
+
+    static SortedMap<String, String> readValues(WireReader reader) {
+        SortedMap<String, String> values = new TreeMap<>();
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+            values.put(reader.readString().intern(), reader.readString().intern());
+        }
+        return values;
+    }
+
+    private static void validateValue(String key, String value) {
+        for (Setting<?> setting : ALL) {
+            if (setting.key().equals(key)) {
+                setting.parseValue(value);
+                return;
+            }
+        }
+        List<String> supportedValues =
+                UNSUPPORTED_KEYS.matcher(key).matches() ? List.of("false", "_none") : SUPPORTED_VALUES.get(key);
+        if (supportedValues != null) {
+            if (supportedValues.stream().noneMatch(value::equalsIgnoreCase)) {
+                throw StoreException.ofIllegalArgument(
+                        "setting [" + key + "] with value [" + value + "] is not supported");
+            }
+        } else if (!STORED_KEYS.matcher(key).matches() && !key.equals(RESTORE_SOURCE_KEY)) {
+            throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
+        }
+    }
+
+    private static Duration parseNonNegativeDuration(String text) {
+        Duration duration = Quantities.parseDuration(text);
+        if (duration.isNegative()) {
+            throw new IllegalArgumentException("expected a duration of at least 0");
+        }
+        return duration;
+    }
+}

@@ -1,0 +1,56 @@
+package io.seqstore.migration.v1;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.WireReader;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One step of a transaction. The controller applies a list of steps in order, all or none. A failed version condition
+ * gives status 409 and type {@link #CONFLICT_TYPE}; the caller reads the metadata again and retries.
+ */
+public sealed interface MetadataChange {
+    String CONFLICT_TYPE = "metadata_version_conflict_exception";
+
+    static MetadataChange readFrom(WireReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case 0 -> new CreateIndex(reader.readString(), IndexSettings.readValues(reader), reader.readString());
+            case 1 ->
+                new UpdateSettings(
+                        reader.readVarLong(),
+                        IndexSettings.readValues(reader),
+                        reader.readList(WireReader::readString));
+            case 2 -> new PutMapping(reader.readVarLong(), reader.readVarInt(), reader.readString());
+            case 3 -> new DeleteIndex(reader.readVarLong());
+            case 4 -> new RequireIndexAbsent(reader.readString());
+            case 5 -> new PutEntry(reader.readString(), reader.readString(), reader.readString(), reader.readLong());
+            case 6 -> new DeleteEntry(reader.readString(), reader.readString(), reader.readLong());
+            case 7 -> new RequireEntry(reader.readString(), reader.readString(), reader.readLong());
+            default -> throw new CorruptDataException("unknown metadata change tag=" + tag);
+        };
+    }
+
+    /** Fails with 400 {@code resource_already_exists_exception} if the index exists. The caller validates the name. */
+    record CreateIndex(String name, Map<String, String> settings, String mappingJson) implements MetadataChange {}
+
+    /** Sets {@code values}, and resets {@code removedKeys} to their defaults. */
+    record UpdateSettings(long indexId, Map<String, String> values, List<String> removedKeys)
+            implements MetadataChange {}
+
+    /** Adds a mapping version. {@code mappingJson} is the whole merged mapping. */
+    record PutMapping(long indexId, int expectedMappingVersion, String mappingJson) implements MetadataChange {}
+
+    record DeleteIndex(long indexId) implements MetadataChange {}
+
+    /** Fails as {@link CreateIndex} does if an index has this name. */
+    record RequireIndexAbsent(String name) implements MetadataChange {}
+
+    /** {@code expectedVersion} is a version, {@link MetadataEntry#ABSENT} or {@link MetadataEntry#ANY_VERSION}. */
+    record PutEntry(String kind, String name, String json, long expectedVersion) implements MetadataChange {}
+
+    record DeleteEntry(String kind, String name, long expectedVersion) implements MetadataChange {}
+
+    /** A condition on an entry that the transaction does not write. */
+    record RequireEntry(String kind, String name, long expectedVersion) implements MetadataChange {}
+}

@@ -1,0 +1,153 @@
+package io.seqstore.migration.v1;
+
+import io.seqstore.common.ShardId;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the working metadata of one log entry, keeps the placement index current, and produces the entry's delta. */
+final class MetadataEditor {
+    private final PlacementIndex placement;
+    private final Set<String> editedNodes = new TreeSet<>();
+    private final Set<Long> editedIndices = new TreeSet<>();
+    private final Set<ShardId> editedShards = new TreeSet<>();
+    private final Set<EntryKey> editedEntries = new TreeSet<>();
+    private ClusterMetadata committed;
+    private ClusterMetadata working;
+
+    MetadataEditor(ClusterMetadata metadata) {
+        committed = metadata;
+        working = metadata;
+        placement = PlacementIndex.of(metadata);
+    }
+
+    ClusterMetadata getMetadata() {
+        return working;
+    }
+
+    PlacementIndex getPlacement() {
+        return placement;
+    }
+
+    long getNextVersion() {
+        return Math.max(working.getVersion(), committed.getVersion() + 1);
+    }
+
+    /** Moves past every version that lost changes can have had, and records that under {@code key}. */
+    void skipVersions(EntryKey key) {
+        long version = getNextVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT;
+        applyEdit(new MetadataDelta(
+                working.getVersion(),
+                version,
+                working.getClusterUuid(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(new MetadataEntry(key, version, "{}")),
+                List.of()));
+    }
+
+    void setClusterUuid(String clusterUuid) {
+        applyEdit(clusterUuid, List.of(), List.of(), List.of());
+    }
+
+    void putNode(NodeMetadata node) {
+        applyEdit(working.getClusterUuid(), List.of(node), List.of(), List.of());
+    }
+
+    void deleteNode(String nodeName) {
+        applyEdit(working.getClusterUuid(), List.of(), List.of(nodeName), List.of());
+    }
+
+    void putShard(ShardMetadata shard) {
+        if (!shard.equals(working.findShard(shard.shardId()))) {
+            applyEdit(working.getClusterUuid(), List.of(), List.of(), List.of(shard));
+        }
+    }
+
+    /** Applies a delta from the working metadata to {@link #getNextVersion}. */
+    void applyEdit(MetadataDelta edit) {
+        placement.applyDelta(working, edit);
+        working = working.applyDelta(edit);
+        edit.changedNodes().forEach(node -> editedNodes.add(node.name()));
+        editedNodes.addAll(edit.deletedNodes());
+        edit.changedIndices().forEach(index -> editedIndices.add(index.indexId()));
+        editedIndices.addAll(edit.deletedIndexIds());
+        edit.changedShards().forEach(shard -> editedShards.add(shard.shardId()));
+        edit.changedEntries().forEach(entry -> editedEntries.add(entry.key()));
+        editedEntries.addAll(edit.deletedEntries());
+    }
+
+    private void applyEdit(
+            String clusterUuid, List<NodeMetadata> nodes, List<String> deletedNodes, List<ShardMetadata> shards) {
+        applyEdit(new MetadataDelta(
+                working.getVersion(),
+                getNextVersion(),
+                clusterUuid,
+                nodes,
+                deletedNodes,
+                List.of(),
+                List.of(),
+                shards,
+                List.of(),
+                List.of()));
+    }
+
+    boolean hasEditedNodes() {
+        return !editedNodes.isEmpty();
+    }
+
+    /** Returns the shards that were edited, or whose node or index was, since the last commit. */
+    Set<ShardId> collectAffectedShards() {
+        Set<ShardId> shardIds = new TreeSet<>(editedShards);
+        editedNodes.forEach(nodeName -> shardIds.addAll(placement.getShardIds(nodeName)));
+        findPresent(editedIndices, working::findIndex).forEach(index -> shardIds.addAll(index.getShardIds()));
+        return shardIds;
+    }
+
+    /** Returns the delta since the last commit, or null if nothing was edited. */
+    @Nullable
+    MetadataDelta commitEdits() {
+        if (working.getVersion() == committed.getVersion()) {
+            return null;
+        }
+        MetadataDelta delta = new MetadataDelta(
+                committed.getVersion(),
+                working.getVersion(),
+                working.getClusterUuid(),
+                findPresent(editedNodes, working::findNode),
+                findAbsent(editedNodes, working::findNode),
+                findPresent(editedIndices, working::findIndex),
+                findAbsent(editedIndices, working::findIndex),
+                findPresent(editedShards, working::findShard),
+                findPresent(editedEntries, this::findEntry),
+                findAbsent(editedEntries, this::findEntry));
+        committed = working;
+        editedNodes.clear();
+        editedIndices.clear();
+        editedShards.clear();
+        editedEntries.clear();
+        return delta;
+    }
+
+    private @Nullable MetadataEntry findEntry(EntryKey key) {
+        return working.findEntry(key.kind(), key.name());
+    }
+
+    private interface Lookup<K, V> {
+        @Nullable
+        V findValue(K key);
+    }
+
+    private static <K, V> List<V> findPresent(Set<K> keys, Lookup<K, V> lookup) {
+        return keys.stream().map(lookup::findValue).filter(Objects::nonNull).toList();
+    }
+
+    private static <K, V> List<K> findAbsent(Set<K> keys, Lookup<K, V> lookup) {
+        return keys.stream().filter(key -> lookup.findValue(key) == null).toList();
+    }
+}

@@ -1,0 +1,180 @@
+package io.seqstore.migration.v1;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Applies transactions atomically, and at most once among the most recent {@link #REMEMBERED_TRANSACTIONS}. */
+final class TransactionExecutor {
+    private static final int REMEMBERED_TRANSACTIONS = 16_384;
+    private static final int MAX_SHARDS_PER_DATA_NODE = 1_000;
+    private static final int MAX_ENTRIES_PER_KIND = 50_000;
+    private static final int MAX_MAPPING_HISTORY_CHARS = 16 << 20;
+
+    private final MetadataEditor editor;
+    private final LinkedHashSet<Long> committedTransactionIds = new LinkedHashSet<>();
+    long lastIndexId;
+
+    TransactionExecutor(MetadataEditor editor) {
+        this.editor = editor;
+    }
+
+    void executeTransaction(Command.Transaction transaction, long nowMillis) {
+        if (committedTransactionIds.contains(transaction.transactionId())) {
+            return;
+        }
+        ClusterMetadata metadata = editor.getMetadata();
+        List<MetadataDelta> edits = new ArrayList<>();
+        for (MetadataChange change : transaction.changes()) {
+            edits.add(computeEdit(metadata, change, nowMillis));
+            metadata = metadata.applyDelta(edits.getLast());
+        }
+        edits.forEach(editor::applyEdit);
+        committedTransactionIds.add(transaction.transactionId());
+        if (committedTransactionIds.size() > REMEMBERED_TRANSACTIONS) {
+            committedTransactionIds.removeFirst();
+        }
+    }
+
+    void skipIndexIds() {
+        lastIndexId += Command.AcceptMetadataLoss.SKIPPED_COUNT;
+    }
+
+    void readState(WireReader reader) {
+        lastIndexId = reader.readVarLong();
+        committedTransactionIds.addAll(reader.readList(WireReader::readLong));
+    }
+
+    private MetadataDelta computeEdit(ClusterMetadata metadata, MetadataChange change, long nowMillis) {
+        List<IndexMetadata> indices = new ArrayList<>();
+        List<Long> deletedIndexIds = new ArrayList<>();
+        List<ShardMetadata> shards = new ArrayList<>();
+        List<MetadataEntry> entries = new ArrayList<>();
+        List<EntryKey> deletedEntries = new ArrayList<>();
+        switch (change) {
+            case MetadataChange.CreateIndex create -> {
+                IndexMetadata index = createIndex(metadata, create, nowMillis);
+                indices.add(index);
+                index.getShardIds().forEach(shardId -> shards.add(ShardMetadata.createUnassigned(shardId)));
+            }
+            case MetadataChange.UpdateSettings update ->
+                indices.add(updateSettings(metadata.getIndex(update.indexId()), update));
+            case MetadataChange.PutMapping put -> indices.add(addMapping(metadata.getIndex(put.indexId()), put));
+            case MetadataChange.DeleteIndex delete ->
+                deletedIndexIds.add(metadata.getIndex(delete.indexId()).indexId());
+            case MetadataChange.RequireIndexAbsent require -> requireIndexAbsent(metadata, require.name());
+            case MetadataChange.PutEntry put -> {
+                requireEntryVersion(metadata, put.kind(), put.name(), put.expectedVersion());
+                entries.add(
+                        new MetadataEntry(new EntryKey(put.kind(), put.name()), editor.getNextVersion(), put.json()));
+            }
+            case MetadataChange.DeleteEntry delete -> {
+                requireEntryVersion(metadata, delete.kind(), delete.name(), delete.expectedVersion());
+                deletedEntries.add(new EntryKey(delete.kind(), delete.name()));
+            }
+            case MetadataChange.RequireEntry require ->
+                requireEntryVersion(metadata, require.kind(), require.name(), require.expectedVersion());
+        }
+        return new MetadataDelta(
+                metadata.getVersion(),
+                editor.getNextVersion(),
+                metadata.getClusterUuid(),
+                List.of(),
+                List.of(),
+                indices,
+                deletedIndexIds,
+                shards,
+                entries,
+                deletedEntries);
+    }
+
+    private IndexMetadata createIndex(ClusterMetadata metadata, MetadataChange.CreateIndex create, long nowMillis) {
+        requireIndexAbsent(metadata, create.name());
+        IndexSettings settings = IndexSettings.parse(create.settings());
+        long dataNodeCount = metadata.getNodes().stream()
+                .filter(node -> node.descriptor().hasDataRole())
+                .count();
+        long shardLimit = Math.max(1, dataNodeCount) * MAX_SHARDS_PER_DATA_NODE;
+        int shardCount = metadata.getShards().size() + settings.getShardCount();
+        if (shardCount > shardLimit) {
+            throw new StoreException(
+                    400,
+                    "validation_exception",
+                    "index [" + create.name() + "] would raise the shard count to " + shardCount
+                            + ", above the limit of " + shardLimit + " (" + MAX_SHARDS_PER_DATA_NODE
+                            + " per data node)");
+        }
+        return new IndexMetadata(
+                ++lastIndexId,
+                create.name(),
+                nowMillis,
+                settings,
+                List.of(MappingVersion.of(create.mappingJson(), settings)));
+    }
+
+    private static IndexMetadata updateSettings(IndexMetadata index, MetadataChange.UpdateSettings update) {
+        Map<String, String> values = new TreeMap<>(index.settings().getValues());
+        update.removedKeys().forEach(key -> values.remove(IndexSettings.normalizeKey(key)));
+        new TreeMap<>(update.values()).forEach((key, value) -> values.put(IndexSettings.normalizeKey(key), value));
+        IndexSettings settings = IndexSettings.parse(values);
+        if (settings.getShardCount() != index.getShardCount()) {
+            throw StoreException.ofIllegalArgument(
+                    "final setting [index.number_of_shards] of index [" + index.name() + "] cannot be updated");
+        }
+        return updateIndex(index, settings, index.getMappingJson());
+    }
+
+    private static IndexMetadata addMapping(IndexMetadata index, MetadataChange.PutMapping put) {
+        requireVersion(
+                "the mapping of index [" + index.name() + "]", index.getMappingVersion(), put.expectedMappingVersion());
+        return updateIndex(index, index.settings(), put.mappingJson());
+    }
+
+    private static IndexMetadata updateIndex(IndexMetadata index, IndexSettings settings, String mappingJson) {
+        List<MappingVersion> mappings = new ArrayList<>(index.mappings());
+        MappingVersion latest = MappingVersion.of(mappingJson, settings);
+        if (!latest.equals(mappings.getLast())) {
+            mappings.add(latest);
+        }
+        if (mappings.size() > 1
+                && mappings.stream()
+                                .mapToLong(version -> version.mappingJson().length())
+                                .sum()
+                        > MAX_MAPPING_HISTORY_CHARS) {
+            throw StoreException.ofIllegalArgument("the mapping versions of index [" + index.name() + "] exceed "
+                    + MAX_MAPPING_HISTORY_CHARS + " characters in total");
+        }
+        return new IndexMetadata(index.indexId(), index.name(), index.creationTimeMillis(), settings, mappings);
+    }
+
+    private static void requireIndexAbsent(ClusterMetadata metadata, String name) {
+        if (metadata.findIndex(name) != null) {
+            throw new StoreException(400, "resource_already_exists_exception", "index [" + name + "] already exists");
+        }
+    }
+
+    private static void requireEntryVersion(ClusterMetadata metadata, String kind, String name, long expectedVersion) {
+        MetadataEntry entry = metadata.findEntry(kind, name);
+        if (expectedVersion != MetadataEntry.ANY_VERSION) {
+            requireVersion(
+                    kind + " [" + name + "]", entry == null ? MetadataEntry.ABSENT : entry.version(), expectedVersion);
+        }
+        if (entry == null && metadata.getEntries(kind).size() >= MAX_ENTRIES_PER_KIND) {
+            throw StoreException.ofIllegalArgument(
+                    "the limit of " + MAX_ENTRIES_PER_KIND + " entries of kind [" + kind + "] is reached");
+        }
+    }
+
+    static void requireVersion(String subject, long version, long expectedVersion) {
+        if (version != expectedVersion) {
+            throw new StoreException(
+                    409,
+                    MetadataChange.CONFLICT_TYPE,
+                    subject + " has version=" + version + ", expectedVersion=" + expectedVersion);
+        }
+    }
+}

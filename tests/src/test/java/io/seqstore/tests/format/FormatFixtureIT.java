@@ -103,7 +103,7 @@ class FormatFixtureIT {
         }
     }
 
-    private static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
+    static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
         try (Stream<Path> paths = Files.walk(sourceDirectory)) {
             for (Path source : paths.filter(Files::isRegularFile).toList()) {
                 Path target = targetDirectory.resolve(

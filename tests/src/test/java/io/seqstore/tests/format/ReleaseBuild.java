@@ -1,0 +1,21 @@
+package io.seqstore.tests.format;
+
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.harness.TestTools;
+
+/** Selects what nodes run from their next start: the real build of release 0.1.0, or this one. */
+final class ReleaseBuild {
+    private ReleaseBuild() {}
+
+    static void selectRelease(TestCluster cluster, String... nodeNames) {
+        for (String name : nodeNames) {
+            cluster.setClassPath(name, TestTools.getPath("seqstore-0.1.0/cli/target/lib") + "/*");
+        }
+    }
+
+    static void selectThisBuild(TestCluster cluster, String... nodeNames) {
+        for (String name : nodeNames) {
+            cluster.setClassPath(name, System.getProperty("java.class.path"));
+        }
+    }
+}

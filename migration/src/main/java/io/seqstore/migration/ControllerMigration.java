@@ -1,5 +1,8 @@
 package io.seqstore.migration;
 
+import io.seqstore.controller.ControllerSettings;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Settings;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
@@ -36,27 +39,33 @@ public final class ControllerMigration {
     private final Disk disk;
     private final Path dataDirectory;
     private final Path oldDirectory;
-    private final RuntimeFile oldProgressRecord;
+    private final Path oldProgressPath;
     private final RaftDirectory target;
 
-    ControllerMigration(Disk disk, Path dataDirectory, RuntimeFile oldProgressRecord, RaftDirectory target) {
+    ControllerMigration(Disk disk, Path dataDirectory, Path oldProgressPath, RaftDirectory target) {
         this.disk = disk;
         this.dataDirectory = dataDirectory;
-        this.oldProgressRecord = oldProgressRecord;
+        this.oldProgressPath = oldProgressPath;
         this.target = target;
         oldDirectory = dataDirectory.resolve(OLD_DIRECTORY_NAME);
     }
 
-    public static ControllerMigration create(String nodeName, Path dataDirectory, Path runtimeDirectory) {
+    /** Does nothing unless the old directory exists. The caller must hold the lock of the data directory. */
+    public static void migrateDirectory(Settings settings, NodeAddress localAddress) throws IOException {
+        List<NodeAddress> controllers = settings.get(NodeSettings.CLUSTER_CONTROLLERS);
+        create(localAddress.name(), settings.get(NodeSettings.PATH_DATA), settings.get(ControllerSettings.PATH_RUNTIME))
+                .migrateDirectory(controllers.isEmpty() ? List.of(localAddress) : controllers);
+    }
+
+    static ControllerMigration create(String nodeName, Path dataDirectory, Path runtimeDirectory) {
         return new ControllerMigration(
                 new LocalDisk(),
                 dataDirectory,
-                new RuntimeFile(runtimeDirectory, nodeName, dataDirectory.resolve(OLD_DIRECTORY_NAME)),
+                RuntimeFile.resolvePath(runtimeDirectory, nodeName, dataDirectory.resolve(OLD_DIRECTORY_NAME)),
                 RaftDirectory.createLocal(nodeName, dataDirectory, runtimeDirectory));
     }
 
-    /** Does nothing unless the old directory exists. The caller must hold the lock of the data directory. */
-    public void migrateDirectory(List<NodeAddress> configuredVoters) throws IOException {
+    void migrateDirectory(List<NodeAddress> configuredVoters) throws IOException {
         if (!disk.exists(oldDirectory)) {
             return;
         }
@@ -73,7 +82,7 @@ public final class ControllerMigration {
                     state);
         }
         // The record would vouch for a restored image of the old directory, although the new log has grown.
-        oldProgressRecord.deleteRecord();
+        Files.deleteIfExists(oldProgressPath);
         Path backupDirectory = dataDirectory.resolve("controller-0.1.0");
         for (int number = 2; disk.exists(backupDirectory); number++) {
             backupDirectory = dataDirectory.resolve("controller-0.1.0-" + number);
@@ -86,8 +95,8 @@ public final class ControllerMigration {
         if (!source.getDefects().isEmpty() || !hasOriginalMarker()) {
             return DirectoryState.REPLACED;
         }
-        WireReader progress = oldProgressRecord.readRecord();
-        if (progress == null) {
+        var progress = new WireReader(disk.exists(oldProgressPath) ? Files.readAllBytes(oldProgressPath) : new byte[0]);
+        if (!progress.hasRemaining()) {
             return DirectoryState.UNVERIFIED;
         }
         var lastEntry = new EntryId(source.getLastTerm(), source.getLastIndex());

@@ -1,11 +1,11 @@
 package io.seqstore.migration;
 
-import io.seqstore.controller.ControllerSettings;
-import io.seqstore.common.settings.NodeSettings;
-import io.seqstore.common.settings.Settings;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.controller.ControllerSettings;
 import io.seqstore.controller.protocol.RuntimeFile;
 import io.seqstore.controller.raft.DirectoryState;
 import io.seqstore.controller.raft.EntryId;

@@ -146,7 +146,11 @@ class ControllerMigrationTest {
             Disk disk = createFailingDisk(operationCount);
             var record = new RuntimeFile(attempt, "node-2", data);
             try {
-                new ControllerMigration(disk, data, attempt.resolve("progress"), new RaftDirectory(disk, data, record, Path::toString))
+                new ControllerMigration(
+                                disk,
+                                data,
+                                attempt.resolve("progress"),
+                                new RaftDirectory(disk, data, record, Path::toString))
                         .migrateDirectory(List.of());
                 interrupted = false;
             } catch (IOException e) {

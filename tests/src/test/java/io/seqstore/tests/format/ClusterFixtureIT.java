@@ -91,7 +91,8 @@ class ClusterFixtureIT {
         try (TestCluster cluster = createCluster();
                 var zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-fixtures/0.1.0-cluster.zip"))) {
             for (String name : NODES) {
-                FormatFixtureIT.copyFiles(zip.getPath(name), cluster.getNode(name).getDataDirectory());
+                FormatFixtureIT.copyFiles(
+                        zip.getPath(name), cluster.getNode(name).getDataDirectory());
                 recordFingerprint(cluster.getNode(name).getDataDirectory().resolve("controller/marker"));
             }
             FormatFixtureIT.copyFiles(zip.getPath("repositories"), directory.resolve("repositories"));
@@ -110,7 +111,9 @@ class ClusterFixtureIT {
     private static void recordFingerprint(Path marker) throws IOException {
         String fingerprint = new TreeMap<>(Files.readAttributes(marker, "unix:ino,ctime")).toString();
         FileFormat.CLUSTER_STATE.writeFile(
-                new LocalDisk(), marker.resolveSibling("marker.fingerprint"), writer -> writer.writeString(fingerprint));
+                new LocalDisk(),
+                marker.resolveSibling("marker.fingerprint"),
+                writer -> writer.writeString(fingerprint));
     }
 
     private JsonNode writeContent(TestCluster cluster) throws Exception {
@@ -145,7 +148,9 @@ class ClusterFixtureIT {
         admin.delete("/logs/_doc/0?refresh=true").requireSuccess();
 
         ObjectNode expected = Json.MAPPER.createObjectNode();
-        expected.set("api_key", admin.post("/_security/api_key", """
+        expected.set(
+                "api_key",
+                admin.post("/_security/api_key", """
                 {"name": "shipper", "role_descriptors": {"writer": {"indices": [{"names": ["logs"], "privileges": ["write"]}]}}}""").requireSuccess().get("encoded"));
         REPORT_PATHS.forEach(path -> expected.set(path, admin.get(path).requireSuccess()));
         return expected;
@@ -172,9 +177,14 @@ class ClusterFixtureIT {
         for (String path : REPORT_PATHS) {
             assertThat(admin.get(path).requireSuccess()).as(path).isEqualTo(expected.required(path));
         }
-        assertThat(admin.get("/_cat/recovery?format=json&bytes=b").requireSuccess().findValuesAsText("bytes_recovered"))
+        assertThat(admin.get("/_cat/recovery?format=json&bytes=b")
+                        .requireSuccess()
+                        .findValuesAsText("bytes_recovered"))
                 .containsOnly("0");
-        assertThat(admin.post("/logs/_verify").requireSuccess().path("consistent").asBoolean())
+        assertThat(admin.post("/logs/_verify")
+                        .requireSuccess()
+                        .path("consistent")
+                        .asBoolean())
                 .isTrue();
         assertThat(countDocuments(admin, "events", "*")).isEqualTo(2);
 
@@ -193,12 +203,15 @@ class ClusterFixtureIT {
                         .findValuesAsText("doc_count"))
                 .containsExactly(Integer.toString(DOCUMENT_COUNT - 1));
         clients.connectAnonymously(NODES[1])
-                .withHeader("Authorization", "ApiKey " + expected.required("api_key").asText())
+                .withHeader(
+                        "Authorization",
+                        "ApiKey " + expected.required("api_key").asText())
                 .put("/logs/_doc/new", "{}")
                 .requireSuccess();
 
         admin.post("/_snapshot/backup/first/_restore?wait_for_completion=true", """
-                {"rename_pattern": "logs", "rename_replacement": "restored", "include_aliases": false}""").requireSuccess();
+                {"rename_pattern": "logs", "rename_replacement": "restored", "include_aliases": false}""")
+                .requireSuccess();
         admin.post("/restored/_refresh").requireSuccess();
         assertThat(countDocuments(admin, "restored", "status:500")).isEqualTo(DOCUMENT_COUNT / 2);
         admin.put("/_snapshot/backup/second?wait_for_completion=true", "{\"indices\": \"logs\"}")

@@ -84,11 +84,17 @@ class ReleaseUpgradeIT {
             cluster.stopNodes("node-3");
             ReleaseBuild.selectThisBuild(cluster, "node-3");
             cluster.startNodes("node-3");
-            waitUntil("node-3 names both releases", () -> readLog(cluster, "node-3")
-                    .lines()
-                    .anyMatch(line -> line.contains("WARN") && line.contains("0.1.0") && line.contains("0.2.0")));
+            waitUntil(
+                    "node-3 names both releases",
+                    () -> readLog(cluster, "node-3")
+                            .lines()
+                            .anyMatch(
+                                    line -> line.contains("WARN") && line.contains("0.1.0") && line.contains("0.2.0")));
             client.put("/logs/_doc/during", "{}").requireSuccess();
-            assertThat(client.get("/_cluster/health").requireSuccess().path("number_of_nodes").asInt())
+            assertThat(client.get("/_cluster/health")
+                            .requireSuccess()
+                            .path("number_of_nodes")
+                            .asInt())
                     .isEqualTo(2);
             assertThat(cluster.getClient("node-3").get("/_health/ready").status())
                     .isEqualTo(503);
@@ -98,7 +104,8 @@ class ReleaseUpgradeIT {
             cluster.startAllNodes();
             cluster.waitForGreen();
             for (String id : List.of("before", "during")) {
-                client.get("/logs/_doc/" + id + "?preference=_only_nodes:node-3").requireSuccess();
+                client.get("/logs/_doc/" + id + "?preference=_only_nodes:node-3")
+                        .requireSuccess();
             }
         }
     }
@@ -114,11 +121,15 @@ class ReleaseUpgradeIT {
             case REBOOT_AND_KILLED_START -> {
                 cluster.killNodes(nodes);
                 for (LocalNode node : cluster.getNodes()) {
-                    FileUtils.deleteDirectory(node.directory().resolve("runtime").toFile());
+                    FileUtils.deleteDirectory(
+                            node.directory().resolve("runtime").toFile());
                 }
                 cluster.launchNodes(nodes);
-                waitUntil("a controller has begun to convert its log", () -> cluster.getNodes().stream()
-                        .anyMatch(node -> Files.exists(node.getDataDirectory().resolve("raft"))));
+                waitUntil(
+                        "a controller has begun to convert its log",
+                        () -> cluster.getNodes().stream()
+                                .anyMatch(node ->
+                                        Files.exists(node.getDataDirectory().resolve("raft"))));
                 cluster.killNodes(nodes);
             }
         }

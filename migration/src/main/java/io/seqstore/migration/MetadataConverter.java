@@ -1,5 +1,6 @@
 package io.seqstore.migration;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.EntryKey;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
 final class MetadataConverter {
     /** Makes the nodes decide the dynamic field types of an index from the lists that its shards kept. */
     private static final String UNDECIDED_FIELDS_JSON = "{\"upgrading\":true}";
+
+    private static final Release RELEASE = new Release("0.1.0", 0, 0);
 
     private MetadataConverter() {}
 
@@ -61,9 +64,11 @@ final class MetadataConverter {
                         descriptor.transportEndpoint(),
                         descriptor.httpEndpoint(),
                         descriptor.hasControllerRole(),
-                        descriptor.hasDataRole()),
+                        descriptor.hasDataRole(),
+                        RELEASE),
                 node.incarnation(),
                 node.oldestTrustedIncarnation(),
+                node.incarnation() + 1, // The release kept no evidence that a disk is complete.
                 NodeState.valueOf(node.state().name()),
                 node.stateSinceMillis(),
                 node.draining(),

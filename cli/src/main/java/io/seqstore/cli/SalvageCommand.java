@@ -5,7 +5,6 @@ import io.seqstore.client.RestClient;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.storage.CopySalvage;
-import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StoredOperation;
 import io.seqstore.storage.io.DirectoryLock;
 import io.seqstore.storage.io.Disk;
@@ -21,17 +20,24 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "salvage",
-        description =
-                "Export the intact operations of a corrupt shard copy as _bulk request bodies. Stop its node first.")
+        description = "Export the intact operations of a corrupt or detached shard copy as _bulk request bodies.")
 final class SalvageCommand implements Callable<Integer> {
     private static final int MAX_FILE_BYTES = 4 << 20;
     private static final int MAX_FILE_OPERATIONS = 10_000;
 
-    @Parameters(paramLabel = "COPY_DIR", description = "The directory of the copy, in path.data/copies.")
+    @Parameters(
+            paramLabel = "COPY_DIR",
+            description = "The directory of the copy, in path.data/copies or path.data/detached.")
     Path copyDirectory = Path.of("");
 
     @Option(names = "--output-dir", required = true, paramLabel = "DIR", description = "A new directory.")
     Path outputDirectory = Path.of("");
+
+    @Option(
+            names = "--from-seq-no",
+            paramLabel = "NUMBER",
+            description = "Omit the earlier operations, which a stale copy holds. Default: 0.")
+    long fromSeqNo;
 
     private final Disk disk = new LocalDisk();
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -42,17 +48,13 @@ final class SalvageCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Path copyPath = copyDirectory.toRealPath();
-        Path dataDirectory = copyPath.resolve("../..").normalize();
-        if (!dataDirectory.resolve(NodeStorage.COPIES_DIRECTORY).equals(copyPath.getParent())) {
-            throw new IllegalArgumentException("COPY_DIR=" + copyDirectory + " is not a directory in path.data/copies");
-        }
+        boolean readsLog = CopySalvage.readsLog(disk, copyPath);
         if (disk.exists(outputDirectory)) {
             throw new IllegalArgumentException("--output-dir=" + outputDirectory + " already exists");
         }
-        try (var _ = DirectoryLock.acquire(dataDirectory)) {
+        try (var _ = readsLog ? DirectoryLock.acquire(CopySalvage.getDataDirectory(copyPath)) : null) {
             disk.createDirectories(outputDirectory);
-            CopySalvage.readOperations(
-                    disk, dataDirectory, copyPath.getFileName().toString(), this::exportOperation, this::reportDamage);
+            CopySalvage.readOperations(disk, copyPath, fromSeqNo, this::exportOperation, this::reportDamage);
             writeFile();
         }
         System.out.printf(

@@ -14,4 +14,9 @@ public interface FaultInjector {
     default long getClockOffsetMillis() {
         return 0;
     }
+
+    /** Returns an upper bound on the free disk space that the node observes. */
+    default long getMaxUsableBytes() {
+        return Long.MAX_VALUE;
+    }
 }

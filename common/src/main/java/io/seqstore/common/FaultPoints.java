@@ -27,4 +27,8 @@ public final class FaultPoints {
     public static long getWallClockMillis() {
         return System.currentTimeMillis() + (INJECTOR == null ? 0 : INJECTOR.getClockOffsetMillis());
     }
+
+    public static long limitUsableBytes(long usableBytes) {
+        return INJECTOR == null ? usableBytes : Math.min(usableBytes, INJECTOR.getMaxUsableBytes());
+    }
 }

@@ -100,7 +100,11 @@ public final class Node implements AutoCloseable {
                 peers, shards.getLoops(), shards.getLocalCopies(), settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(getService);
         adminService = new AdminService(
-                peers, shards.getLocalCopies(), indexingService, settings.get(NodeSettings.NODE_PROCESSORS));
+                peers,
+                shards.getLocalCopies(),
+                indexingService,
+                shards.getStorage(),
+                settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(adminService);
         searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService);
         resources.push(searchService);

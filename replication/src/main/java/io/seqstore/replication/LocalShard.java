@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
-import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.CopyExecutor;
@@ -19,6 +18,7 @@ import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.replication.port.HostConfig;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The life cycle of one shard's files on this node: created when assigned, opened, failed by any exception, rebuilt if
- * corrupt, and deleted when no longer assigned. It also tells the controller whether the files can be promoted.
+ * corrupt, and detached when no longer assigned. It also tells the controller whether the files can be promoted.
  */
 final class LocalShard implements CopyExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(LocalShard.class);
@@ -46,6 +46,9 @@ final class LocalShard implements CopyExecutor {
     /** Carried over to rebuilt files, so that they keep rejecting deposed primaries. */
     private long highestTerm;
 
+    /** See {@link CopyFilePolicy#mayCreateEmptyCopy}. */
+    private long knownHistoryId;
+
     private sealed interface State {}
 
     /** No store is open. The disk may hold files that did not pass recovery. */
@@ -58,7 +61,7 @@ final class LocalShard implements CopyExecutor {
 
     private record Failed(OpenCopy copy, String reason, boolean corrupt) implements State {}
 
-    /** The files are to be deleted once no background task uses them. */
+    /** The files are to be detached or deleted once no background task uses them. */
     private record Obsolete() implements State {}
 
     private record Deleted() implements State {}
@@ -73,6 +76,13 @@ final class LocalShard implements CopyExecutor {
         this.flushScheduler = flushScheduler;
         reporter = new CopyReporter(host);
         state = recoveredStore == null ? new Missing() : new Loaded(recoveredStore);
+        recordHistory(host.getMetadata().findShard(shardId));
+        if (recoveredStore != null && recoveredStore.getState().term() > 0) {
+            knownHistoryId = Math.max(knownHistoryId, recoveredStore.getState().historyId());
+        }
+        for (DetachedCopy copy : host.getPorts().storage().listDetachedCopies()) {
+            knownHistoryId = Math.max(knownHistoryId, copy.shardId().equals(shardId) ? copy.historyId() : 0);
+        }
     }
 
     ShardId getShardId() {
@@ -125,7 +135,20 @@ final class LocalShard implements CopyExecutor {
                     .onCopyOpened(
                             shardId, loaded.store(), copy.getContext().getLog().getGlobalCheckpoint()));
         }
+        // The history that a forced promotion starts on this node is known only once its files exist.
+        if (state instanceof Open
+                || latest == null
+                || !latest.isInSync(
+                        host.getConfig().nodeName(), host.getConfig().incarnation())) {
+            recordHistory(latest);
+        }
         runOnOpenCopy(copy -> copy.applyMetadata(requireNonNull(latest)));
+    }
+
+    private void recordHistory(@Nullable ShardMetadata observed) {
+        if (observed != null && observed.primaryTerm() > 0) {
+            knownHistoryId = Math.max(knownHistoryId, observed.historyId());
+        }
     }
 
     void onMessage(String senderNode, ShardMessage message) {
@@ -259,24 +282,39 @@ final class LocalShard implements CopyExecutor {
         if (status != null) {
             highestTerm = status.term();
         }
-        LOG.info("shard {} deletes its files ({})", shardId, reason);
+        LOG.info("shard {} gives up its files ({})", shardId, reason);
         host.getPorts().listener().onCopyClosed(shardId, CopyListener.CloseReason.DELETED);
     }
 
     private void startFileOperation() {
         CopyStorage storage = host.getPorts().storage();
         if (state instanceof Obsolete) {
-            runFileOperation("delete", () -> {
-                storage.deleteCopy(shardId);
-                return new Deleted();
-            });
+            runFileOperation("release", createReleaseOperation());
         } else if (shard != null && isAbsent() && mayCreateFiles(shard)) {
             AssignedCopy assigned =
                     requireNonNull(shard.findAssignedCopy(host.getConfig().nodeName()));
             CopyState initial = CopyState.ofEmpty(
                     assigned.copyId(), host.getConfig().incarnation(), shard.historyId(), highestTerm);
-            runFileOperation("create", () -> new Loaded(storage.createCopy(shardId, initial)));
+            Callable<State> releaseOperation = createReleaseOperation();
+            runFileOperation("create", () -> {
+                releaseOperation.call(); // The disk may hold files that did not pass recovery.
+                return new Loaded(storage.createCopy(shardId, initial));
+            });
         }
+    }
+
+    private Callable<State> createReleaseOperation() {
+        CopyStorage storage = host.getPorts().storage();
+        boolean mayDelete = CopyFilePolicy.mayDeleteFiles(
+                host.getMetadata(), shardId, host.getConfig().nodeName(), 0);
+        return () -> {
+            if (mayDelete) {
+                storage.deleteCopy(shardId);
+            } else {
+                storage.detachCopy(shardId);
+            }
+            return new Deleted();
+        };
     }
 
     private void runFileOperation(String verb, Callable<State> operation) {
@@ -296,17 +334,8 @@ final class LocalShard implements CopyExecutor {
         return state instanceof Missing || state instanceof Deleted;
     }
 
-    /**
-     * Unreadable files of an in-sync copy may be the last ones, so they stay until the copy is removed, and
-     * those of an eligible copy until the shard has a primary. A node without
-     * files is named primary only by an operator who accepts data loss.
-     */
     private boolean mayCreateFiles(ShardMetadata current) {
-        HostConfig config = host.getConfig();
-        InSyncCopy member = current.primaryNode() == null
-                ? current.findCandidate(config.nodeName())
-                : current.findInSyncCopy(config.nodeName());
-        return member == null || current.isPrimary(config.nodeName(), config.incarnation());
+        return CopyFilePolicy.mayCreateEmptyCopy(current, host.getConfig(), knownHistoryId);
     }
 
     private void reportToController(ShardMetadata current) {
@@ -318,7 +347,8 @@ final class LocalShard implements CopyExecutor {
         // The controller replaces an unusable copy of a new shard, which would not help against a failed disk.
         boolean awaitingRestart = current.primaryTerm() == 0 && recoverable;
         if (awaitingRestart
-                || ((isAbsent() || state instanceof Obsolete) && mayCreateFiles(current))
+                || ((isAbsent() || state instanceof Obsolete)
+                        && (current.primaryTerm() == 0 || mayCreateFiles(current)))
                 || (current.primaryNode() != null && !awaitingRemoval)) {
             return;
         }

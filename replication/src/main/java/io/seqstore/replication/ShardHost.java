@@ -49,6 +49,7 @@ public final class ShardHost {
     private final Map<ShardId, LocalShard> shards = new LinkedHashMap<>();
     private final LinkedHashSet<LocalShard> shardsToFlush = new LinkedHashSet<>();
     private final Set<LocalShard> activeShards = new LinkedHashSet<>();
+    private final DetachedCopyCleaner detachedCopyCleaner;
     private boolean started;
     private long nextSweepMillis;
     private @Nullable Exception logFailure;
@@ -57,6 +58,7 @@ public final class ShardHost {
     public ShardHost(HostConfig config, HostPorts ports) {
         this.config = config;
         context = new HostContext(config, ports);
+        detachedCopyCleaner = new DetachedCopyCleaner(context);
     }
 
     /** Opens, creates and deletes copies, and changes their roles. Metadata older than the last is ignored. */
@@ -67,19 +69,28 @@ public final class ShardHost {
                 || ownNode.incarnation() < config.incarnation()) {
             return;
         }
-        context.setMetadata(metadata);
         if (!started) {
             started = true;
             new TreeMap<ShardId, CopyStore>(context.getPorts().storage().getRecoveredCopies()).forEach(this::addShard);
+            context.getPorts().storage().getUnrecoveredShards().forEach(shardId -> addShard(shardId, null));
         }
         for (ShardMetadata shard : metadata.getShards()) {
             if (shard.findAssignedCopy(config.nodeName()) != null) {
                 addShard(shard.shardId(), null);
             }
         }
+        // A new LocalShard has read the previous metadata.
+        context.setMetadata(metadata);
         shards.values().forEach(LocalShard::applyMetadata);
         updateCatchUpWeight();
         completeShutdownIfReady();
+    }
+
+    /** As {@link #applyMetadata}, in constant time, for a version that changes no node, no index and no local copy. */
+    public void applyUnrelatedMetadata(ClusterMetadata metadata) {
+        if (started && metadata.getVersion() > context.getMetadata().getVersion()) {
+            context.setMetadata(metadata);
+        }
     }
 
     /** Handles a message from the host of the same shard on {@code senderNode}. */
@@ -148,6 +159,9 @@ public final class ShardHost {
         if (context.getNowMillis() >= nextSweepMillis) {
             nextSweepMillis = context.getNowMillis() + IDLE_SWEEP_MILLIS;
             shards.values().forEach(this::scheduleFlush);
+            if (started) {
+                detachedCopyCleaner.deleteExpiredCopies();
+            }
             updateCatchUpWeight();
         } else if (context.getReplayTracker().isAnyReplayActive(context.getNowMillis())) {
             updateCatchUpWeight();

@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,15 +48,36 @@ final class CopyDirectories {
     }
 
     CopyDirectory resolveDirectory(ShardId shardId) {
-        return new CopyDirectory(disk, openFiles, root.resolve(shardId.indexId() + "-" + shardId.shardNumber()));
+        return new CopyDirectory(disk, openFiles, root.resolve(formatName(shardId)));
+    }
+
+    static @Nullable ShardId parseName(String name) {
+        Matcher matcher = DIRECTORY_NAME.matcher(name);
+        return matcher.matches()
+                ? new ShardId(Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2)))
+                : null;
+    }
+
+    static String formatName(ShardId shardId) {
+        return shardId.indexId() + "-" + shardId.shardNumber();
+    }
+
+    /** Returns the names of the files that a salvage reads. There are none if the copy is absent or partly deleted. */
+    List<String> listSalvageableFiles(CopyDirectory directory) throws IOException {
+        List<String> names = disk.exists(directory.path()) ? disk.listNames(directory.path()) : List.of();
+        return names.stream()
+                .filter(name -> !names.contains(DELETED_MARKER))
+                .filter(name -> CopyDirectory.isDataFileName(name)
+                        || name.equals(Manifest.FILE_NAME)
+                        || name.equals(CORRUPT_MARKER))
+                .toList();
     }
 
     List<ShardId> listShards() throws IOException {
         disk.syncDirectory(root);
         return disk.listNames(root).stream()
-                .map(DIRECTORY_NAME::matcher)
-                .filter(Matcher::matches)
-                .map(name -> new ShardId(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2))))
+                .map(CopyDirectories::parseName)
+                .filter(Objects::nonNull)
                 .toList();
     }
 
@@ -65,9 +87,12 @@ final class CopyDirectories {
         // After a process crash, the last rename may be visible without being durable.
         disk.syncDirectory(directory.path());
         List<String> names = disk.listNames(directory.path());
-        if (names.contains(DELETED_MARKER)
-                || (!names.contains(Manifest.FILE_NAME) && names.stream().noneMatch(CopyDirectory::isDataFileName))) {
+        if (names.contains(DELETED_MARKER)) {
             deleteDirectory(directory);
+            return null;
+        }
+        if (!names.contains(Manifest.FILE_NAME) && names.stream().noneMatch(CopyDirectory::isDataFileName)) {
+            // A creation was interrupted, or the manifest was lost. The directory keeps the copy's records in the log.
             return null;
         }
         if (names.contains(CORRUPT_MARKER)) {

@@ -89,7 +89,7 @@ final class CopyGuard {
             throw failCopy(e);
         } catch (InternalError e) {
             // The JVM's form of SIGBUS: a mapped page is unreadable, or its file was truncated.
-            throw failCopy(new CorruptDataException("cannot read a mapped file: " + e.getMessage(), e));
+            throw failCopy(new UnreadableFileException("cannot read a mapped file: " + e.getMessage(), e));
         }
         // Closing empties the history, so a result that overlaps it may be wrong.
         checkUsable();

@@ -7,7 +7,9 @@ import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.log.BatchTail;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.OpenFileCache;
 import io.seqstore.storage.segment.SegmentScanner;
+import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WalRecord;
 import io.seqstore.storage.wal.WalVisitor;
 import io.seqstore.storage.wal.WriteAheadLog;
@@ -17,7 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads every intact operation of a corrupt copy on a stopped node. It trusts only checksums, and changes no file of the copy. */
+/** Reads every intact operation of a corrupt or detached copy. It trusts only checksums, and changes no file of the copy. */
 public final class CopySalvage {
     private final ShardId shardId;
     private final Consumer<StoredOperation> operationConsumer;
@@ -32,30 +34,60 @@ public final class CopySalvage {
         this.damageListener = damageListener;
     }
 
+    /** Returns whether {@link #readOperations} needs the write-ahead log, and so a locked data directory. */
+    public static boolean readsLog(Disk disk, Path copyPath) throws IOException {
+        return !findLogRange(disk, copyPath).isEmpty();
+    }
+
     /**
      * Passes the operations to {@code operationConsumer} in sequence order, including unacknowledged ones.
      *
-     * @param dataDirectory the locked directory of the node
-     * @param copyName the name of the copy's directory
+     * @param copyPath the absolute directory of the copy, in {@code path.data/copies} or {@code path.data/detached}
+     * @param fromSeqNo the first sequence number to pass
      * @param damageListener receives a description of each unreadable part
      */
     public static void readOperations(
             Disk disk,
-            Path dataDirectory,
-            String copyName,
+            Path copyPath,
+            long fromSeqNo,
             Consumer<StoredOperation> operationConsumer,
             Consumer<String> damageListener)
             throws IOException {
-        CopyDirectories directories = new CopyDirectories(disk, dataDirectory.resolve(NodeStorage.COPIES_DIRECTORY));
-        ShardId shardId = directories.listShards().stream()
-                .filter(candidate ->
-                        directories.resolveDirectory(candidate).path().endsWith(copyName))
-                .findFirst()
-                .orElseThrow(() -> new IOException(dataDirectory + " has no copy named [" + copyName + "]"));
-        CopySalvage salvage = new CopySalvage(shardId, operationConsumer, damageListener);
-        long flushedPosition = salvage.readFlushedOperations(directories.resolveDirectory(shardId));
-        salvage.readLog(disk, dataDirectory.resolve(NodeStorage.WAL_DIRECTORY), flushedPosition);
+        RecordRange range = findLogRange(disk, copyPath);
+        CopySalvage salvage = new CopySalvage(range.shardId(), operationConsumer, damageListener);
+        salvage.nextSeqNo = fromSeqNo;
+        long flushedPosition =
+                salvage.readFlushedOperations(new CopyDirectory(disk, new OpenFileCache(disk), copyPath));
+        if (!range.isEmpty()) {
+            salvage.readLog(
+                    disk,
+                    getDataDirectory(copyPath).resolve(NodeStorage.WAL_DIRECTORY),
+                    Math.max(flushedPosition, range.startPosition()),
+                    range.endPosition());
+        }
         salvage.unflushedBatches.getBatches().forEach(salvage::readBatch);
+    }
+
+    public static Path getDataDirectory(Path copyPath) {
+        return copyPath.resolve("../..").normalize();
+    }
+
+    /** Returns the part of the log in which the records of the copy's shard belong to this copy. */
+    private static RecordRange findLogRange(Disk disk, Path copyPath) throws IOException {
+        Path detachedRoot = getDataDirectory(copyPath).resolve(NodeStorage.DETACHED_DIRECTORY);
+        List<DetachedCopies.Entry> detachedEntries = DetachedCopies.readEntries(disk, detachedRoot);
+        for (DetachedCopies.Entry entry : detachedEntries) {
+            if (copyPath.equals(detachedRoot.resolve(entry.getDirectoryName()))) {
+                return entry.unflushedRange();
+            }
+        }
+        ShardId shardId = CopyDirectories.parseName(copyPath.getFileName().toString());
+        if (shardId == null
+                || !detachedRoot.resolveSibling(NodeStorage.COPIES_DIRECTORY).equals(copyPath.getParent())) {
+            throw new IllegalArgumentException(
+                    copyPath + " is not the directory of a copy in path.data/copies or path.data/detached");
+        }
+        return new RecordRange(shardId, 0, Long.MAX_VALUE);
     }
 
     /** Returns the log position of the manifest, or 0 if that is unreadable. */
@@ -64,6 +96,11 @@ public final class CopySalvage {
         try {
             manifest = Manifest.readFile(directory);
             manifest.tailBatches().forEach(unflushedBatches::addBatch);
+            if (nextSeqNo > 0 && nextSeqNo <= manifest.files().unreplayableSeqNo()) {
+                damageListener.accept("deletes from seqNo=" + nextSeqNo + " to seqNo="
+                        + manifest.files().unreplayableSeqNo()
+                        + " may have been compacted, so an older copy keeps their documents");
+            }
         } catch (IOException | CorruptDataException e) {
             damageListener.accept("cannot read the manifest, so all segment files are read: " + e.getMessage());
         }
@@ -76,11 +113,13 @@ public final class CopySalvage {
         return manifest == null ? 0 : manifest.walPosition();
     }
 
-    private void readLog(Disk disk, Path path, long flushedPosition) {
+    private void readLog(Disk disk, Path path, long flushedPosition, long lastPosition) {
         WalVisitor visitor = new WalVisitor() {
             @Override
             public void onRecord(WalRecord record, long endPosition) {
-                if (endPosition > flushedPosition && record.shardId().equals(shardId)) {
+                if (endPosition > flushedPosition
+                        && endPosition <= lastPosition
+                        && record.shardId().equals(shardId)) {
                     LoggedState.replayOperations(record, unflushedBatches);
                 }
             }

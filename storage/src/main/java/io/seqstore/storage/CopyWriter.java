@@ -12,6 +12,7 @@ import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.SegmentAppender;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Moves a copy's stable history from the heap to its files, and commits manifests. The monitor serializes these steps. */
@@ -86,6 +87,9 @@ final class CopyWriter implements Closeable {
     synchronized void installFiles(FileSet files, SnapshotDescriptor descriptor, long historyId) {
         guard.runMutation(() -> {
             CopyState old = log.getState();
+            if (old.historyId() != historyId && old.maxSeqNo() >= 0) {
+                keepReplacedHistory();
+            }
             CopyState state = new CopyState(
                     old.copyId(),
                     old.creationIncarnation(),
@@ -106,6 +110,16 @@ final class CopyWriter implements Closeable {
             log.loadManifest(manifest);
             guard.getReclaimer().retireFiles(oldFiles, true);
         });
+    }
+
+    /** The old history can hold acknowledged writes that the new one lacks. */
+    private void keepReplacedHistory() throws IOException {
+        Manifest flushed = flush();
+        List<String> fileNames = new ArrayList<>(List.of(Manifest.FILE_NAME));
+        for (DataFile file : flushed.files().getFiles()) {
+            file.getParts().forEach(part -> fileNames.add(file.getFileNumber() + part.extension()));
+        }
+        context.detachedCopies.addCopy(directory, fileNames, flushed.state().historyId(), log.getUnflushedRange());
     }
 
     private void commitManifest(CopyGuard.IoAction segmentSync) throws IOException {

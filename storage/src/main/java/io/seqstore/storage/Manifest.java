@@ -24,7 +24,8 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
         WireReader reader =
                 FileFormat.MANIFEST.readFile(directory.disk(), directory.path().resolve(FILE_NAME));
         String directoryName = reader.readString();
-        if (!directory.path().endsWith(directoryName)) {
+        // The directory of a detached copy has a suffix.
+        if (!directory.path().getFileName().toString().split("\\.")[0].equals(directoryName)) {
             throw new CorruptDataException(directory.path() + " has the manifest of " + directoryName);
         }
         CopyState state = new CopyState(

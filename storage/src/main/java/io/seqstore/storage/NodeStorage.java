@@ -4,6 +4,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStorage;
+import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeStorage implements CopyStorage, Closeable {
     public static final String COPIES_DIRECTORY = "copies";
+    public static final String DETACHED_DIRECTORY = "detached";
     static final String WAL_DIRECTORY = "wal";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
@@ -36,13 +38,16 @@ public final class NodeStorage implements CopyStorage, Closeable {
     private final CopyDirectories directories;
     private final FlushScheduler flushScheduler;
     private final Map<ShardId, StoredCopy> recoveredCopies;
+    private final List<ShardId> unrecoveredShards;
     private final Map<ShardId, StoredCopy> copies;
 
-    private NodeStorage(StorageContext context, CopyDirectories directories, Map<ShardId, StoredCopy> recoveredCopies) {
+    private NodeStorage(StorageContext context, CopyDirectories directories, Map<ShardId, StoredCopy> recoveredCopies)
+            throws IOException {
         this.context = context;
         this.directories = directories;
         this.recoveredCopies = Collections.unmodifiableMap(recoveredCopies);
         copies = new ConcurrentSkipListMap<>(recoveredCopies);
+        unrecoveredShards = listCorruptCopies();
         flushScheduler = new FlushScheduler(context);
     }
 
@@ -50,7 +55,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
     public static NodeStorage open(Disk disk, Path directory, StorageConfig config) throws IOException {
         CopyDirectories directories = new CopyDirectories(disk, directory.resolve(COPIES_DIRECTORY));
         StorageContext context = new StorageContext(
-                config, StorageRecovery.openLog(disk, directory.resolve(WAL_DIRECTORY), config, directories));
+                config,
+                StorageRecovery.openLog(disk, directory.resolve(WAL_DIRECTORY), config, directories),
+                new DetachedCopies(disk, directory.resolve(DETACHED_DIRECTORY)));
         disk.syncDirectory(directory);
         return new NodeStorage(context, directories, StorageRecovery.recoverCopies(context, directories));
     }
@@ -65,8 +72,13 @@ public final class NodeStorage implements CopyStorage, Closeable {
         return recoveredCopies;
     }
 
-    /** Returns the shards that have files but no open copy. {@link #createCopy} and {@link #deleteCopy} remove these files. */
-    public List<ShardId> listCorruptCopies() throws IOException {
+    @Override
+    public List<ShardId> getUnrecoveredShards() {
+        return unrecoveredShards;
+    }
+
+    /** Returns the shards that have files but no open copy. */
+    List<ShardId> listCorruptCopies() throws IOException {
         return directories.listShards().stream()
                 .filter(shardId -> !copies.containsKey(shardId))
                 .toList();
@@ -96,6 +108,37 @@ public final class NodeStorage implements CopyStorage, Closeable {
         directories.deleteDirectory(directories.resolveDirectory(shardId));
         copies.remove(shardId);
         context.unrecoveredRanges.remove(shardId);
+    }
+
+    @Override
+    public void detachCopy(ShardId shardId) throws IOException {
+        StoredCopy copy = copies.get(shardId);
+        RecordRange unflushedRange = context.unrecoveredRanges.getOrDefault(shardId, RecordRange.ofEmpty(shardId));
+        long historyId = 0;
+        if (copy != null) {
+            runIsolated(copy::flush);
+            copy.close();
+            unflushedRange = copy.log.getUnflushedRange();
+            historyId = copy.getState().term() == 0 ? 0 : copy.getState().historyId();
+        }
+        CopyDirectory directory = directories.resolveDirectory(shardId);
+        List<String> fileNames = directories.listSalvageableFiles(directory);
+        boolean hasContent = !fileNames.isEmpty() || !unflushedRange.isEmpty();
+        if (hasContent && (copy == null || copy.getState().maxSeqNo() >= 0)) {
+            context.detachedCopies.addCopy(
+                    directory, fileNames, historyId, unflushedRange.limitTo(getDurablePosition()));
+        }
+        deleteCopy(shardId);
+    }
+
+    @Override
+    public List<DetachedCopy> listDetachedCopies() {
+        return context.detachedCopies.listCopies();
+    }
+
+    @Override
+    public void deleteDetachedCopy(DetachedCopy copy) throws IOException {
+        context.detachedCopies.deleteCopy(copy);
     }
 
     /** Writes and syncs everything appended so far, and returns the durable position. A failure is permanent. */
@@ -131,6 +174,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
     public StorageStatistics getStatistics() {
         long firstPosition = context.wal.getFirstPosition();
         long durablePosition = getDurablePosition();
+        List<DetachedCopy> detachedCopies = listDetachedCopies();
         return new StorageStatistics(
                 durablePosition - firstPosition,
                 getAppendedPosition() - durablePosition,
@@ -139,7 +183,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
                 context.heapBytes.get(),
                 context.flushCount.sum(),
                 context.compactionCount.sum(),
-                context.scrubbedBytes.sum());
+                context.scrubbedBytes.sum(),
+                detachedCopies.size(),
+                detachedCopies.stream().mapToLong(DetachedCopy::sizeBytes).sum());
     }
 
     /** Runs every flush, merge and compaction that is due. It throws only for a failure of the log. */
@@ -149,11 +195,16 @@ public final class NodeStorage implements CopyStorage, Closeable {
         runCompactions(nowMillis);
     }
 
-    /** Flushes every copy and empties the log. */
+    /**
+     * Flushes every copy, and deletes each log file that holds an earlier record, unless a failed or detached copy needs it.
+     * Appends may continue meanwhile.
+     */
     public void flushAll() throws IOException {
-        forEachCopy(StoredCopy::flush);
         commitLog();
+        context.wal.stopRecyclingDurableFiles();
         context.wal.sealFile();
+        context.detachedCopies.forgetDeletedDirectories();
+        forEachCopy(StoredCopy::flush);
         trimLog();
         context.wal.deleteSpareFiles();
     }
@@ -180,6 +231,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
     }
 
     void runCompactions(long nowMillis) {
+        context.detachedCopies.forgetDeletedDirectories();
         forEachCopy(copy -> {
             copy.deleteObsoleteStagedFiles();
             copy.compactor.compactIfDue(nowMillis);
@@ -222,6 +274,8 @@ public final class NodeStorage implements CopyStorage, Closeable {
                 retainedRanges.add(copy.log.getUnflushedRange());
             }
         }
+        // Read last: a copy is added there before it is removed from the maps above.
+        retainedRanges.addAll(context.detachedCopies.listUnflushedRanges());
         context.wal.trimTo(position, retainedRanges);
     }
 

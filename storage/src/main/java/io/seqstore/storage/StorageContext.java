@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 final class StorageContext {
     final StorageConfig config;
     final WriteAheadLog wal;
+    final DetachedCopies detachedCopies;
     final OperationCache operationCache;
     final AtomicLong heapBytes = new AtomicLong();
     final LongAdder flushCount = new LongAdder();
@@ -33,9 +34,10 @@ final class StorageContext {
     /** Set at shutdown, to cancel merges and compactions. */
     volatile boolean stopping;
 
-    StorageContext(StorageConfig config, WriteAheadLog wal) {
+    StorageContext(StorageConfig config, WriteAheadLog wal, DetachedCopies detachedCopies) {
         this.config = config;
         this.wal = wal;
+        this.detachedCopies = detachedCopies;
         operationCache = new OperationCache(config.cacheBytes());
     }
 }

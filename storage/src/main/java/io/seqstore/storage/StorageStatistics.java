@@ -6,6 +6,7 @@ package io.seqstore.storage;
  * @param walBytes what recovery would read
  * @param walQueuedBytes appended but not yet durable
  * @param heapBytes stable batches and id entries that are not in files yet
+ * @param detachedBytes the size of the files that are kept although they no longer belong to a copy
  */
 public record StorageStatistics(
         long walBytes,
@@ -15,4 +16,6 @@ public record StorageStatistics(
         long heapBytes,
         long flushCount,
         long compactionCount,
-        long scrubbedBytes) {}
+        long scrubbedBytes,
+        int detachedCopyCount,
+        long detachedBytes) {}

@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,57 @@ class CopySalvageTest {
         test.storage.deleteCopy(TestStorage.SHARD_ID);
         test.storage.flushAll();
         assertThat(test.findFiles(".wal")).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void detachedCorruptCopyKeepsItsLogRecordsApartFromThoseOfItsSuccessor() throws IOException {
+        var _ = test.copy.guard.failCopy(new CorruptDataException("injected"));
+        test.storage.detachCopy(TestStorage.SHARD_ID);
+        StoredCopy successor = test.storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
+        new CopyModel().writeStableBatches(test.storage, successor, 50, test.random);
+        writeToOtherCopyAndRestart();
+
+        assertThat(salvageOperations("detached/1-0.1")).isEqualTo(expectedOperations);
+        assertThat(damageReports).isEmpty();
+
+        test.disk.deleteRecursively(TestStorage.ROOT.resolve("detached/1-0.1"));
+        test.storage.flushAll();
+        assertThat(test.storage.listDetachedCopies()).isEmpty();
+        assertThat(test.findFiles(".wal")).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void startKeepsTheLogRecordsOfACopyThatLostItsOnlyFile() throws IOException {
+        StoredCopy unflushedCopy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
+        CopyModel model = new CopyModel();
+        model.writeStableBatches(test.storage, unflushedCopy, 1, test.random);
+        test.disk.deleteRecursively(TestStorage.ROOT.resolve("copies/1-1/manifest"));
+        test.restartProcess();
+        test.storage.flushAll();
+
+        assertThat(salvageOperations("copies/1-1")).hasSize((int) model.checkpoint + 1);
+    }
+
+    @Test
+    void detachingLosesNoOperationAtAnyCrashPoint() throws IOException {
+        boolean crashed = true;
+        for (int operationCount = 0; crashed; operationCount++) {
+            CopySalvageTest attempt = new CopySalvageTest();
+            AtomicInteger remainingCount = new AtomicInteger(operationCount);
+            attempt.test.disk.setFaultHook((_, _) -> {
+                if (remainingCount.decrementAndGet() < 0) {
+                    throw new IOException("injected crash");
+                }
+            });
+            crashed = catchThrowable(() -> attempt.test.storage.detachCopy(TestStorage.SHARD_ID)) != null;
+            attempt.test.restartAfterPowerLoss();
+
+            boolean detached = !attempt.test.storage.listDetachedCopies().isEmpty();
+            assertThat(detached || crashed).isTrue();
+            assertThat(attempt.salvageOperations(detached ? "detached/1-0.1" : "copies/1-0"))
+                    .as("operationCount=%d", operationCount)
+                    .isEqualTo(expectedOperations);
+        }
     }
 
     @ParameterizedTest
@@ -129,13 +182,17 @@ class CopySalvageTest {
     }
 
     private List<String> salvageOperations() throws IOException {
+        return salvageOperations("copies/1-0");
+    }
+
+    private List<String> salvageOperations(String copyPath) throws IOException {
         List<String> operations = new ArrayList<>();
         damageReports.clear();
         MemoryDisk disk = test.disk.copyAfterPowerLoss(test.random);
         CopySalvage.readOperations(
                 disk,
-                TestStorage.ROOT,
-                "1-0",
+                TestStorage.ROOT.resolve(copyPath),
+                0,
                 operation -> operations.add(formatOperation(operation)),
                 damageReports::add);
         return operations;

@@ -110,7 +110,12 @@ class FailedCopyTest {
             }
 
             assertThatThrownBy(() -> copy.findVersion("absent")).isInstanceOf(CorruptDataException.class);
-            assertThat(copy.guard.isMarkedCorrupt()).isTrue();
+            assertThat(copy.guard.isUsable()).isFalse();
+            // The error may be that of a briefly detached volume, so the next start decides.
+            assertThat(copy.guard.isMarkedCorrupt()).isFalse();
+        }
+        try (NodeStorage storage = NodeStorage.open(disk, directory, StorageConfig.ofTiny())) {
+            assertThat(storage.listCorruptCopies()).containsExactly(FAILED_SHARD_ID);
         }
     }
 

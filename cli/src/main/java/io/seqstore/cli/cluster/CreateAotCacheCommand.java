@@ -3,6 +3,7 @@ package io.seqstore.cli.cluster;
 import io.seqstore.client.RestClient;
 import io.seqstore.client.bench.BenchOptions;
 import io.seqstore.client.bench.BenchRunner;
+import io.seqstore.common.FileLookups;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -32,7 +33,7 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
         try (FileChannel lockFile =
                 FileChannel.open(directory.resolve("aot.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lockFile.lock();
-            if (!Files.exists(cacheFile)) {
+            if (!FileLookups.exists(cacheFile)) {
                 deleteObsoleteCaches(directory);
                 TemporaryCluster.runScenario(
                         "training",

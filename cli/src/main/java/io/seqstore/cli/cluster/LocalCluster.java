@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.client.RestClient;
+import io.seqstore.common.FileLookups;
 import io.seqstore.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,8 +72,8 @@ public final class LocalCluster {
                 directory, Json.MAPPER.treeToValue(readState(directory).required("options"), ClusterOptions.class));
     }
 
-    public static boolean existsIn(Path directory) {
-        return Files.exists(directory.resolve(STATE_FILE_NAME));
+    public static boolean existsIn(Path directory) throws IOException {
+        return FileLookups.exists(directory.resolve(STATE_FILE_NAME));
     }
 
     public Path getDirectory() {

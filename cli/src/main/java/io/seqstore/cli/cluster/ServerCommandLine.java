@@ -1,6 +1,7 @@
 package io.seqstore.cli.cluster;
 
-import java.nio.file.Files;
+import io.seqstore.common.FileLookups;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +22,8 @@ final class ServerCommandLine {
         return "-Dseqstore.local.log=" + node.getLogFile();
     }
 
-    static List<String> build(LocalNode node, List<LocalNode> nodes, ClusterOptions options, String classPath) {
+    static List<String> build(LocalNode node, List<LocalNode> nodes, ClusterOptions options, String classPath)
+            throws IOException {
         List<String> command = new ArrayList<>();
         // A new session keeps signals for the terminal and the launcher's process group from reaching the node.
         command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
@@ -31,7 +33,7 @@ final class ServerCommandLine {
         }
         List<String> jvmOptions = new ArrayList<>(List.of(getMarkerArgument(node)));
         Path cacheFile = findAotCacheFile();
-        if (cacheFile != null && Files.exists(cacheFile)) {
+        if (cacheFile != null && FileLookups.exists(cacheFile)) {
             jvmOptions.addAll(List.of("-XX:AOTCache=" + cacheFile, "-XX:+VerifySharedSpaces"));
         }
         jvmOptions.add(

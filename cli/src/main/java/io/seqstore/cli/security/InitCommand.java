@@ -1,5 +1,6 @@
 package io.seqstore.cli.security;
 
+import io.seqstore.common.FileLookups;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.rest.security.Secrets;
 import io.seqstore.rest.security.SecurityDirectory;
@@ -56,7 +57,10 @@ final class InitCommand implements Callable<Integer> {
         if (validityDays < 1 || validityDays > 3650) {
             throw new IllegalArgumentException("--days=" + validityDays + " is outside 1..3650");
         }
-        List<NodeHosts> nodes = nodeArguments.stream().map(this::parseNode).toList();
+        List<NodeHosts> nodes = new ArrayList<>();
+        for (String argument : nodeArguments) {
+            nodes.add(parseNode(argument));
+        }
         if (nodes.stream().map(NodeHosts::name).distinct().count() < nodes.size()) {
             throw new IllegalArgumentException("a node name appears twice in " + nodeArguments);
         }
@@ -85,10 +89,10 @@ final class InitCommand implements Callable<Integer> {
         return 0;
     }
 
-    private NodeHosts parseNode(String argument) {
+    private NodeHosts parseNode(String argument) throws IOException {
         String[] nameAndHosts = argument.split("=", 2);
         String name = NodeSettings.NODE_NAME.parseValue(nameAndHosts[0]);
-        if (name.startsWith(".") || Files.exists(outputDirectory.resolve(name))) {
+        if (name.startsWith(".") || FileLookups.exists(outputDirectory.resolve(name))) {
             throw new IllegalArgumentException(outputDirectory.resolve(name)
                     + " exists; to renew that node's certificate, move the directory first");
         }
@@ -119,7 +123,7 @@ final class InitCommand implements Callable<Integer> {
     private CertificateAuthority openAuthority() throws IOException, GeneralSecurityException {
         Path certificateFile = outputDirectory.resolve(SecurityDirectory.CA_CERTIFICATE);
         Path keyFile = outputDirectory.resolve(CA_KEY);
-        if (!Files.exists(certificateFile) && !Files.exists(keyFile)) {
+        if (!FileLookups.exists(certificateFile) && !FileLookups.exists(keyFile)) {
             CertificateAuthority.PemIdentity identity = CertificateAuthority.generateAuthority();
             writePrivateFile(keyFile, identity.privateKey());
             Files.writeString(certificateFile, identity.certificate());
@@ -131,7 +135,7 @@ final class InitCommand implements Callable<Integer> {
     private String openAdminPassword() throws IOException {
         Path file = outputDirectory.resolve(ADMIN_CREDENTIAL);
         String generated = CREDENTIAL_PREFIX + Secrets.generateSecret();
-        if (!Files.exists(file)) {
+        if (!FileLookups.exists(file)) {
             writePrivateFile(file, generated + "\n");
         }
         String credential = Files.readString(file).strip();

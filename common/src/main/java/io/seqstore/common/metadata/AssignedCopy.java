@@ -4,7 +4,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
 /**
- * A copy that a node must keep. A node holds at most one copy of a shard, and deletes it once it is no longer assigned.
+ * A copy that a node must keep. A node holds at most one copy of a shard, and detaches it once it is no longer assigned.
  *
  * @param copyId positive and unique in the cluster
  * @param replacedCopyId the copy that retires once this one is in sync, or 0
@@ -14,6 +14,7 @@ import io.seqstore.common.wire.WireWriter;
  * @param mayHaveMissedWrites the shard was writable at some time since the copy left the in-sync set, or the
  *     copy is new, has failed or is on a replaced disk
  * @param mayBeEmpty the copy has not been in sync since it was assigned or since its disk was replaced
+ * @param extra the copy was added for a shard that refused writes, and is the first to go when the absent copies return
  */
 public record AssignedCopy(
         long copyId,
@@ -23,13 +24,15 @@ public record AssignedCopy(
         boolean failed,
         long outOfSyncSinceMillis,
         boolean mayHaveMissedWrites,
-        boolean mayBeEmpty) {
+        boolean mayBeEmpty,
+        boolean extra) {
     private static final int MISSED_WRITES_FLAG = 1;
     private static final int EMPTY_FLAG = 2;
+    private static final int EXTRA_FLAG = 4;
 
     /** Returns the assignment of a copy that has never been in sync. */
     public static AssignedCopy of(long copyId, String nodeName) {
-        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false, true);
+        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false, true, false);
     }
 
     public AssignedCopy withReplacedCopyId(long newReplacedCopyId) {
@@ -41,7 +44,8 @@ public record AssignedCopy(
                 failed,
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
-                mayBeEmpty);
+                mayBeEmpty,
+                extra);
     }
 
     public AssignedCopy withRetiring(boolean newRetiring) {
@@ -53,7 +57,8 @@ public record AssignedCopy(
                 failed,
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
-                mayBeEmpty);
+                mayBeEmpty,
+                extra);
     }
 
     public AssignedCopy withFailed(boolean newFailed) {
@@ -65,7 +70,8 @@ public record AssignedCopy(
                 newFailed,
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
-                mayBeEmpty);
+                mayBeEmpty,
+                extra);
     }
 
     public AssignedCopy withSyncState(long newOutOfSyncSinceMillis, boolean newMayHaveMissedWrites) {
@@ -77,7 +83,8 @@ public record AssignedCopy(
                 failed,
                 newOutOfSyncSinceMillis,
                 newMayHaveMissedWrites,
-                mayBeEmpty);
+                mayBeEmpty,
+                extra);
     }
 
     public AssignedCopy withMayBeEmpty(boolean newMayBeEmpty) {
@@ -89,7 +96,21 @@ public record AssignedCopy(
                 failed,
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
-                newMayBeEmpty);
+                newMayBeEmpty,
+                extra);
+    }
+
+    public AssignedCopy withExtra(boolean newExtra) {
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty,
+                newExtra);
     }
 
     public static AssignedCopy readFrom(WireReader reader) {
@@ -112,7 +133,8 @@ public record AssignedCopy(
                 failed,
                 outOfSyncSinceMillis,
                 (flags & MISSED_WRITES_FLAG) != 0,
-                (flags & EMPTY_FLAG) != 0);
+                (flags & EMPTY_FLAG) != 0,
+                (flags & EXTRA_FLAG) != 0);
     }
 
     public void writeTo(WireWriter writer) {
@@ -123,6 +145,8 @@ public record AssignedCopy(
         writer.writeVarLong(copyId).writeString(nodeName).writeVarLong(replacedCopyId);
         writer.writeBoolean(retiring).writeBoolean(failed);
         writer.writeVarLong(outOfSyncSinceMillis)
-                .writeByte((mayHaveMissedWrites ? MISSED_WRITES_FLAG : 0) | (mayBeEmpty ? EMPTY_FLAG : 0));
+                .writeByte((mayHaveMissedWrites ? MISSED_WRITES_FLAG : 0)
+                        | (mayBeEmpty ? EMPTY_FLAG : 0)
+                        | (extra ? EXTRA_FLAG : 0));
     }
 }

@@ -6,5 +6,11 @@ public enum DiskState {
     /** The node receives a copy only if no other node can. */
     ABOVE_LOW_WATERMARK,
     /** Copies are moved off the node. */
-    ABOVE_HIGH_WATERMARK
+    ABOVE_HIGH_WATERMARK,
+    /** As above the high watermark, and the node's copies leave their in-sync sets where the minimum remains. */
+    AT_FLOOD_STAGE;
+
+    public boolean exceedsHighWatermark() {
+        return this == ABOVE_HIGH_WATERMARK || this == AT_FLOOD_STAGE;
+    }
 }

@@ -55,6 +55,10 @@ public record NodeMetadata(
         return state != NodeState.ABSENT;
     }
 
+    public boolean isAtFloodStage() {
+        return diskState == DiskState.AT_FLOOD_STAGE;
+    }
+
     public NodeMetadata withState(NodeState newState, long nowMillis) {
         return new NodeMetadata(
                 descriptor,

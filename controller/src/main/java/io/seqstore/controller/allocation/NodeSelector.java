@@ -69,7 +69,7 @@ public final class NodeSelector {
             return "the node is draining";
         } else if (node.linksImpaired()) {
             return "the node's links to its peers are slow or broken";
-        } else if (shard.primaryTerm() > 0 && node.diskState() == DiskState.ABOVE_HIGH_WATERMARK) {
+        } else if (shard.primaryTerm() > 0 && node.diskState().exceedsHighWatermark()) {
             return "the node's disk is above the high watermark";
         }
         return shard.findAssignedCopy(node.name()) == null ? null : "the node already has a copy of the shard";

@@ -89,7 +89,7 @@ public final class Rebalancer {
                 .sorted(Comparator.comparingDouble(node -> -getLoad(node.name()).copyLoad))
                 .toList();
         for (NodeMetadata node : nodes) {
-            if (node.draining() || node.diskState() == DiskState.ABOVE_HIGH_WATERMARK) {
+            if (node.draining() || node.diskState().exceedsHighWatermark()) {
                 evacuateNode(node);
             }
         }
@@ -180,7 +180,11 @@ public final class Rebalancer {
             double weight = computeWeight(shard);
             shard.inSyncCopies().stream()
                     .map(copy -> metadata.getNode(copy.nodeName()))
-                    .filter(node -> node.isLive() && !node.draining() && !node.linksImpaired() && isStable.test(node))
+                    .filter(node -> node.isLive()
+                            && !node.draining()
+                            && !node.linksImpaired()
+                            && !node.isAtFloodStage()
+                            && isStable.test(node))
                     .map(NodeMetadata::name)
                     .filter(target -> getLoad(target).handoffCount < MAX_HANDOFFS_PER_TARGET)
                     .min(Comparator.comparingDouble(target -> getLoad(target).primaryLoad))

@@ -11,7 +11,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Assigns and retires the copies of a shard. A copy is retired only when enough other copies are started. */
+/**
+ * Assigns and retires the copies of a shard. A copy is retired only when enough other copies are started, and an
+ * absent one not before {@code delayed_timeout}.
+ */
 final class CopyPlanner {
     /** The wait for an absent node while the shard refuses writes. */
     static final long UNWRITABLE_DELAY_MILLIS = 5_000;
@@ -29,7 +32,7 @@ final class CopyPlanner {
                 editor.getMetadata().getIndex(shard.shardId().indexId()).settings();
         ShardMetadata updated = shard;
         if (shard.primaryTerm() == 0 || editor.getMetadata().hasStartedPrimary(shard)) {
-            updated = retireSurplusCopies(updateRelocations(shard), settings.getCopyCount());
+            updated = retireSurplusCopies(updateRelocations(shard), settings, pending, nowMillis);
             updated = assignMissingCopies(updated, settings, pending, nowMillis);
         }
         return updateSyncStates(updated, settings, nowMillis);
@@ -66,7 +69,9 @@ final class CopyPlanner {
         return updated;
     }
 
-    private ShardMetadata retireSurplusCopies(ShardMetadata shard, int copyCount) {
+    private ShardMetadata retireSurplusCopies(
+            ShardMetadata shard, IndexSettings settings, PendingShard pending, long nowMillis) {
+        int copyCount = settings.getCopyCount();
         List<AssignedCopy> retained =
                 new ArrayList<>(filterCopies(shard, copy -> !copy.retiring() && isStarted(shard, copy)));
         while (retained.size() > copyCount) {
@@ -74,7 +79,10 @@ final class CopyPlanner {
         }
         ShardMetadata updated = shard;
         for (AssignedCopy copy : shard.assignedCopies()) {
-            boolean surplus = retained.size() == copyCount && copy.replacedCopyId() == 0 && !retained.contains(copy);
+            boolean surplus = retained.size() == copyCount
+                    && copy.replacedCopyId() == 0
+                    && !retained.contains(copy)
+                    && !isAwaited(shard, copy, settings.getDelayedTimeoutMillis(), pending, nowMillis);
             if (surplus && shard.findCandidate(copy.nodeName()) == null) {
                 updated = unassignCopy(updated, copy.nodeName());
             } else if (surplus != copy.retiring()) {
@@ -84,12 +92,23 @@ final class CopyPlanner {
         return updated;
     }
 
+    /** Returns whether a copy that has been in sync may still return, and so keeps its files and the retention floor. */
+    private boolean isAwaited(
+            ShardMetadata shard, AssignedCopy copy, long delayMillis, PendingShard pending, long nowMillis) {
+        return !isStarted(shard, copy)
+                && !copy.retiring()
+                && !copy.extra()
+                && !copy.mayBeEmpty()
+                && isWithinDelay(copy, delayMillis, pending, nowMillis);
+    }
+
     private AssignedCopy selectSurplusCopy(ShardMetadata shard, List<AssignedCopy> copies) {
         List<String> racks = copies.stream().map(copy -> getNode(copy).rack()).toList();
         return Collections.max(
                 copies,
                 Comparator.comparing((AssignedCopy copy) ->
                                 getNode(copy).draining() || !getNode(copy).isLive())
+                        .thenComparing(AssignedCopy::extra)
                         .thenComparingInt(copy ->
                                 Collections.frequency(racks, getNode(copy).rack()))
                         .thenComparing(copy -> !copy.nodeName().equals(shard.primaryNode()))
@@ -103,20 +122,21 @@ final class CopyPlanner {
         List<AssignedCopy> copies = filterCopies(shard, copy -> !copy.retiring() && copy.replacedCopyId() == 0);
         long missingCount = settings.getCopyCount()
                 - countExpectedCopies(shard, copies, settings.getDelayedTimeoutMillis(), pending, nowMillis);
+        long urgentCount = 0;
         if (copies.stream().filter(copy -> isReachable(shard, copy)).count() < settings.getMinInSyncCopies()) {
-            missingCount = Math.max(
-                    missingCount,
-                    settings.getMinInSyncCopies()
-                            - countExpectedCopies(shard, copies, UNWRITABLE_DELAY_MILLIS, pending, nowMillis));
+            urgentCount = settings.getMinInSyncCopies()
+                    - countExpectedCopies(shard, copies, UNWRITABLE_DELAY_MILLIS, pending, nowMillis);
         }
         ShardMetadata updated = shard;
-        for (; missingCount > 0; missingCount--) {
+        for (int addedCount = 0; addedCount < Math.max(missingCount, urgentCount); addedCount++) {
             String nodeName = placementRule.selectNode(editor.getPlacement(), updated);
             if (nodeName == null) {
                 pending.waitForNode();
                 break;
             }
             updated = assignCopy(updated, nodeName, 0);
+            updated =
+                    updated.withAssignedCopy(updated.assignedCopies().getLast().withExtra(addedCount >= missingCount));
         }
         return updated;
     }
@@ -125,19 +145,20 @@ final class CopyPlanner {
     private long countExpectedCopies(
             ShardMetadata shard, List<AssignedCopy> copies, long delayMillis, PendingShard pending, long nowMillis) {
         return copies.stream()
-                .filter(copy -> {
-                    NodeMetadata node = getNode(copy);
-                    long sinceMillis =
-                            node.isReachable() ? getOutOfSyncSinceMillis(copy, nowMillis) : node.stateSinceMillis();
-                    return isReachable(shard, copy)
-                            || !(node.draining() || pending.hasReached(sinceMillis + delayMillis, nowMillis));
-                })
+                .filter(copy -> isReachable(shard, copy) || isWithinDelay(copy, delayMillis, pending, nowMillis))
                 .count();
+    }
+
+    private boolean isWithinDelay(AssignedCopy copy, long delayMillis, PendingShard pending, long nowMillis) {
+        NodeMetadata node = getNode(copy);
+        long sinceMillis = node.isReachable() ? getOutOfSyncSinceMillis(copy, nowMillis) : node.stateSinceMillis();
+        return !node.draining() && !pending.hasReached(sinceMillis + delayMillis, nowMillis);
     }
 
     private boolean isReachable(ShardMetadata shard, AssignedCopy copy) {
         NodeMetadata node = getNode(copy);
-        return node.isReachable() && (!node.linksImpaired() || shard.findInSyncCopy(node.name()) != null);
+        boolean admissible = !node.linksImpaired() && !node.isAtFloodStage();
+        return node.isReachable() && (admissible || shard.findInSyncCopy(node.name()) != null);
     }
 
     private static long getOutOfSyncSinceMillis(AssignedCopy copy, long nowMillis) {
@@ -145,16 +166,17 @@ final class CopyPlanner {
     }
 
     private ShardMetadata updateSyncStates(ShardMetadata shard, IndexSettings settings, long nowMillis) {
-        boolean writable = shard.inSyncCopies().size() >= settings.getMinInSyncCopies();
+        boolean writable = shard.permitsWrites(settings.getMinInSyncCopies());
+        boolean hasSurplus = shard.assignedCopies().size() > settings.getCopyCount();
         List<AssignedCopy> copies = new ArrayList<>();
         for (AssignedCopy copy : shard.assignedCopies()) {
-            long sinceMillis = getOutOfSyncSinceMillis(copy, nowMillis);
+            long sinceMillis =
+                    shard.findInSyncCopy(copy.nodeName()) != null ? 0 : getOutOfSyncSinceMillis(copy, nowMillis);
             boolean promotable = editor.getMetadata().isCopyPromotable(shard, copy);
-            copies.add(
-                    shard.findInSyncCopy(copy.nodeName()) != null
-                            ? copy.withSyncState(0, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
-                            : copy.withFailed(copy.failed() && shard.findEligibleCopy(copy.nodeName()) != null)
-                                    .withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites()));
+            AssignedCopy updated = shard.findCandidate(copy.nodeName()) != null
+                    ? copy.withSyncState(sinceMillis, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
+                    : copy.withFailed(false).withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites());
+            copies.add(updated.withExtra(copy.extra() && hasSurplus));
         }
         return shard.withAssignedCopies(copies);
     }

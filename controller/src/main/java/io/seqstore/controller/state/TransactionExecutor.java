@@ -2,6 +2,7 @@ package io.seqstore.controller.state;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DeletedIndices;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
@@ -42,6 +43,15 @@ final class TransactionExecutor {
             edits.add(computeEdit(metadata, change, nowMillis));
             metadata = metadata.applyDelta(edits.getLast());
         }
+        if (edits.stream().anyMatch(edit -> !edit.deletedIndexIds().isEmpty())) {
+            for (EntryKey key : DeletedIndices.listExpiredEntries(editor.getMetadata())) {
+                edits.add(computeEdit(
+                        metadata,
+                        new MetadataChange.DeleteEntry(key.kind(), key.name(), MetadataEntry.ANY_VERSION),
+                        nowMillis));
+                metadata = metadata.applyDelta(edits.getLast());
+            }
+        }
         edits.forEach(editor::applyEdit);
         commitVersionsByTransactionId.put(transaction.transactionId(), editor.getNextVersion());
         Map<Long, Long> commitVersions = commitVersionsByTransactionId.getReadOnlyView();
@@ -69,8 +79,10 @@ final class TransactionExecutor {
             case MetadataChange.UpdateSettings update ->
                 indices.add(updateSettings(metadata.getIndex(update.indexId()), update));
             case MetadataChange.PutMapping put -> indices.add(addMapping(metadata.getIndex(put.indexId()), put));
-            case MetadataChange.DeleteIndex delete ->
+            case MetadataChange.DeleteIndex delete -> {
                 deletedIndexIds.add(metadata.getIndex(delete.indexId()).indexId());
+                entries.add(DeletedIndices.createEntry(delete.indexId(), editor.getNextVersion()));
+            }
             case MetadataChange.RequireIndexAbsent require -> requireIndexAbsent(metadata, require.name());
             case MetadataChange.PutEntry put -> {
                 requireEntryVersion(metadata, put.kind(), put.name(), put.expectedVersion());

@@ -15,6 +15,7 @@ import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.storage.NodeStorage;
 import io.seqstore.transport.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,13 +46,14 @@ public final class AdminService implements AutoCloseable {
     private final CopyVerifier verifier;
     private final OperationFeed feed;
 
-    public AdminService(Peers peers, LocalCopies copies, DerivedIndices searchIndices, int processorCount) {
+    public AdminService(
+            Peers peers, LocalCopies copies, DerivedIndices searchIndices, NodeStorage storage, int processorCount) {
         this.peers = peers;
         this.copies = copies;
         this.searchIndices = searchIndices;
         maintenanceExecutor = BoundedExecutors.createExecutor("admin", Math.clamp(processorCount / 2, 1, 8));
         feedExecutor = BoundedExecutors.createExecutor("operation-feed", 2);
-        maintenance = new CopyMaintenance(peers, copies, searchIndices, maintenanceExecutor);
+        maintenance = new CopyMaintenance(peers, copies, searchIndices, storage, maintenanceExecutor);
         verifier = new CopyVerifier(peers, copies, maintenanceExecutor);
         feed = new OperationFeed(peers, copies, feedExecutor);
         peers.registerHandler(

@@ -10,6 +10,7 @@ import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.storage.NodeStorage;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,9 +39,12 @@ final class CopyMaintenance {
     private final Peers peers;
     private final LocalCopies copies;
     private final DerivedIndices searchIndices;
+    private final NodeStorage storage;
     private final Executor executor;
 
-    CopyMaintenance(Peers peers, LocalCopies copies, DerivedIndices searchIndices, Executor executor) {
+    CopyMaintenance(
+            Peers peers, LocalCopies copies, DerivedIndices searchIndices, NodeStorage storage, Executor executor) {
+        this.storage = storage;
         this.peers = peers;
         this.copies = copies;
         this.searchIndices = searchIndices;
@@ -49,7 +53,14 @@ final class CopyMaintenance {
             Action action = request.readEnum(Action.values());
             return Futures.collectResults(
                             request.readList(WireReader::readShardId), shardId -> maintainLocalCopy(shardId, action))
-                    .thenApply(outcomes -> new WireWriter().writeVarInt(Collections.frequency(outcomes, true)));
+                    .thenApplyAsync(
+                            outcomes -> {
+                                if (action == Action.FORCE_MERGE) {
+                                    eraseLog();
+                                }
+                                return new WireWriter().writeVarInt(Collections.frequency(outcomes, true));
+                            },
+                            executor);
         });
     }
 
@@ -89,6 +100,15 @@ final class CopyMaintenance {
                     }
                     return failure == null;
                 });
+    }
+
+    /** The log files, also the recycled ones, still hold the versions that compaction dropped. */
+    private void eraseLog() {
+        try {
+            storage.flushAll();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Must follow the flush of the search index, whose last commit limits compaction. */

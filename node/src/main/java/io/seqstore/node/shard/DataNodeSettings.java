@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The settings of the shard runtime. */
 public final class DataNodeSettings {
-    /** Writes are refused while less disk space is free. -1 means 3% of the disk, and at most 4 GiB. */
+    /** Local copies take no writes while less disk space is free. -1 means 3% of the disk, and at most 4 GiB. */
     public static final Setting<Long> FLOOD_STAGE_FREE_BYTES = Setting.ofByteSize("disk.flood_stage.free_bytes", "-1");
 
     /** How long a stopping node waits for the handoff of its primaries and the removal of its copies. */

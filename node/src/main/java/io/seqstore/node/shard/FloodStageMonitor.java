@@ -1,7 +1,9 @@
 package io.seqstore.node.shard;
 
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.storage.NodeStorage;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -17,11 +19,14 @@ final class FloodStageMonitor {
     private final FileStore fileStore;
     private final long minFreeBytes;
     private final LocalCopies copies;
+    private final NodeStorage storage;
     private final PressureMonitor pressure;
     private boolean atFloodStage;
 
-    FloodStageMonitor(Settings settings, LocalCopies copies, PressureMonitor pressure) throws IOException {
+    FloodStageMonitor(Settings settings, LocalCopies copies, NodeStorage storage, PressureMonitor pressure)
+            throws IOException {
         this.copies = copies;
+        this.storage = storage;
         this.pressure = pressure;
         nodeName = settings.get(NodeSettings.NODE_NAME);
         fileStore = Files.getFileStore(settings.get(NodeSettings.PATH_DATA));
@@ -34,7 +39,7 @@ final class FloodStageMonitor {
     void checkDisk() {
         long freeBytes;
         try {
-            freeBytes = fileStore.getUsableSpace();
+            freeBytes = FaultPoints.limitUsableBytes(fileStore.getUsableSpace());
         } catch (IOException e) {
             LOG.warn("cannot read the free space of {}: {}", fileStore, e.toString());
             return;
@@ -51,8 +56,11 @@ final class FloodStageMonitor {
         long historyBytes = copies.getCopies().stream()
                 .mapToLong(copy -> copy.store().getStatistics().retainedHistoryBytes())
                 .sum();
-        return "the disk of node [" + nodeName + "] is at its flood-stage watermark, so writes are refused: free_bytes="
+        long detachedBytes = storage.getStatistics().detachedBytes();
+        return "the disk of node [" + nodeName
+                + "] is at its flood-stage watermark, so its copies take no writes: free_bytes="
                 + freeBytes + " is below " + minFreeBytes + ", with retained_history_bytes=" + historyBytes
+                + " and detached_bytes=" + detachedBytes
                 + "; delete indices, add nodes or lower index.history.retention_period";
     }
 }

@@ -1,7 +1,10 @@
 package io.seqstore.node.shard;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.transport.Lane;
@@ -46,6 +49,62 @@ public final class PressureMonitor {
             }
         }
         return pressure;
+    }
+
+    /**
+     * Why a shard takes no write now.
+     *
+     * @param temporary the copies at the flood stage are about to leave the in-sync set, since the minimum remains
+     */
+    public record FloodStageBlock(String reason, boolean temporary) {}
+
+    /** Returns null unless a disk at the flood stage is in the shard's in-sync set, or keeps that set below its minimum. */
+    public @Nullable FloodStageBlock findFloodStageBlock(ShardId shardId) {
+        ClusterMetadata metadata = peers.getMetadata();
+        ShardMetadata shard = metadata.findShard(shardId);
+        if (shard == null) {
+            return null;
+        }
+        String reason = null;
+        int remainingCount = 0;
+        for (InSyncCopy copy : shard.inSyncCopies()) {
+            String copyReason = findFloodStageReason(copy.nodeName());
+            reason = copyReason == null ? reason : copyReason;
+            remainingCount += copyReason == null ? 1 : 0;
+        }
+        boolean minimumRemains = remainingCount
+                >= metadata.getIndex(shardId.indexId()).settings().getMinInSyncCopies();
+        if (reason == null && !minimumRemains) {
+            for (AssignedCopy copy : shard.assignedCopies()) {
+                NodeMetadata node = metadata.getNode(copy.nodeName());
+                if (node.isLive() && node.isAtFloodStage()) {
+                    reason = getLocalOrPolledReason(node.name());
+                }
+            }
+        }
+        return reason == null ? null : new FloodStageBlock(reason, minimumRemains);
+    }
+
+    /** A peer without a session sends no frame, so it gets a provisional entry, which has it polled. */
+    private String getLocalOrPolledReason(String nodeName) {
+        String reason = findFloodStageReason(nodeName);
+        if (reason == null) {
+            reason = "the disk of node [" + nodeName + "] is at its flood-stage watermark";
+            if (!nodeName.equals(peers.getLocalNodeName())) {
+                recordPeerPressure(nodeName, new NodePressure(0, reason, false));
+            }
+        }
+        return reason;
+    }
+
+    private @Nullable String findFloodStageReason(String nodeName) {
+        return nodeName.equals(peers.getLocalNodeName())
+                ? floodStageReason
+                : peerPressures.getOrDefault(nodeName, NodePressure.NONE).floodStageReason();
+    }
+
+    public boolean isAtFloodStage() {
+        return floodStageReason != null;
     }
 
     public NodePressure getLocalPressure() {

@@ -110,6 +110,8 @@ public final class ShardLoop implements Executor {
     void applyMetadata(ClusterMetadata metadata, boolean affectsHost) {
         if (host != null && affectsHost) {
             host.applyMetadata(metadata);
+        } else if (host != null) {
+            host.applyUnrelatedMetadata(metadata);
         }
         pollers.forEach(ShardLoop::runLogged);
     }

@@ -26,7 +26,6 @@ import io.seqstore.storage.StorageThreads;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -76,12 +75,12 @@ public final class ShardRuntime implements Closeable {
         loops = new ShardLoops(peers, pressure);
         monitorCpuStarvation(loops.getLoops().getFirst(), pressure);
         copies = new LocalCopies(peers.getLocalNodeName(), loops);
-        FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, pressure);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
         positionRecord = new LogPositionRecord(
                 settings.get(ControllerSettings.PATH_RUNTIME),
                 peers.getLocalNodeName(),
                 settings.get(NodeSettings.PATH_DATA));
+        FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, storage, pressure);
         storageThreads = StorageThreads.start(
                 storage,
                 position -> {
@@ -128,22 +127,7 @@ public final class ShardRuntime implements Closeable {
 
     /** Opens the assigned copies, once the controller has registered this process as {@code incarnation}. */
     public CompletableFuture<Void> startHosts(long incarnation) {
-        return CompletableFuture.runAsync(this::deleteUnassignedCorruptCopies, fileExecutor)
-                .thenRun(() -> createHosts(incarnation));
-    }
-
-    /** The hosts know only of recovered and assigned copies, so they would never delete these. */
-    private void deleteUnassignedCorruptCopies() {
-        try {
-            for (ShardId shardId : storage.listCorruptCopies()) {
-                ShardMetadata shard = peers.getMetadata().findShard(shardId);
-                if (shard == null || shard.findAssignedCopy(peers.getLocalNodeName()) == null) {
-                    storage.deleteCopy(shardId);
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return CompletableFuture.runAsync(() -> createHosts(incarnation), fileExecutor);
     }
 
     private void createHosts(long incarnation) {

@@ -27,6 +27,9 @@ final class WriteAdmission {
     /** The delay at a full indexing backlog. It grows with the square of the backlog above the delay threshold. */
     private static final long MAX_DELAY_MILLIS = 400;
 
+    /** How often a write checks whether the copies at the flood stage have left the in-sync set. */
+    private static final long FLOOD_STAGE_POLL_MILLIS = 50;
+
     /** About 24,000 log documents per loop. See journal/042-overload.md. */
     private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
 
@@ -144,14 +147,18 @@ final class WriteAdmission {
         }
 
         private void checkPressure() {
-            NodePressure shardPressure = pressure.getShardPressure(shardId);
-            int backlogPercent = shardPressure.backlogPercent();
+            PressureMonitor.FloodStageBlock block = pressure.findFloodStageBlock(shardId);
+            int backlogPercent = pressure.getShardPressure(shardId).backlogPercent();
             long delayMillis =
                     hasPriority() || (delayed && backlogPercent < 100) ? 0 : computeDelayMillis(backlogPercent);
-            if (shardPressure.floodStageReason() != null) {
+            if (block != null
+                    && block.temporary()
+                    && ShardLoop.getMonotonicMillis() + FLOOD_STAGE_POLL_MILLIS < getDeadlineMillis()) {
+                loop.scheduleTask(this::checkPressure, FLOOD_STAGE_POLL_MILLIS);
+            } else if (block != null) {
                 rejectAttempt(
                         WriteMetrics.Rejection.FLOOD_STAGE,
-                        new StoreException(429, "cluster_block_exception", shardPressure.floodStageReason()));
+                        new StoreException(429, "cluster_block_exception", block.reason()));
             } else if (delayMillis == 0) {
                 limiter.submitWrite(this);
             } else if (ShardLoop.getMonotonicMillis() + delayMillis < getDeadlineMillis()) {

@@ -20,6 +20,7 @@ public final class CopyContext {
     private final CopyLog log;
     private final ReadQueue reads;
     private final RecoveryTracker recovery;
+    private final AbsenceTimer absenceTimer;
     private ShardMetadata shard;
     private IndexMetadata index;
 
@@ -34,9 +35,13 @@ public final class CopyContext {
                 store, checkpoint -> host.getPorts().listener().onGlobalCheckpointAdvanced(shardId, checkpoint));
         reads = new ReadQueue(host, shardId, log);
         recovery = new RecoveryTracker(host, shardId);
+        absenceTimer = new AbsenceTimer(host, shard);
     }
 
     public void setShard(ShardMetadata newShard) {
+        if (!newShard.equals(shard)) {
+            absenceTimer.applyMetadata(newShard);
+        }
         shard = newShard;
         index = host.getMetadata().getIndex(newShard.shardId().indexId());
     }
@@ -123,5 +128,9 @@ public final class CopyContext {
 
     public RecoveryTracker getRecovery() {
         return recovery;
+    }
+
+    public AbsenceTimer getAbsenceTimer() {
+        return absenceTimer;
     }
 }

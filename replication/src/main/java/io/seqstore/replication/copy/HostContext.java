@@ -95,6 +95,11 @@ public final class HostContext {
         return node != null && node.isLive() && node.incarnation() == incarnation;
     }
 
+    public boolean isAtFloodStage(String nodeName) {
+        NodeMetadata node = metadata.findNode(nodeName);
+        return node != null && node.isAtFloodStage();
+    }
+
     /** Returns the time for which this host has been running, as of the last tick. */
     public long getNowMillis() {
         return nowMillis;

@@ -15,7 +15,7 @@ public interface CopyListener {
 
     /** Why a copy was closed. */
     enum CloseReason {
-        /** The files are about to be deleted. */
+        /** The files are about to be detached or deleted. */
         DELETED,
         /** A file copy is about to replace the history; {@link #onCopyOpened} follows unless the copy fails. */
         REPLACED,

@@ -222,6 +222,9 @@ final class InSyncManager {
             if (drained || nowMillis - handoffStartMillis >= Timeouts.HANDOFF_DRAIN_MILLIS) {
                 resignTo(handoffNode, isOwnNodeStopping(), "handoff");
             }
+        } else if (copy.getHost().isAtFloodStage(copy.getNodeName())
+                && countAdmissibleReplicas() >= copy.getMinInSyncCopies()) {
+            resignToFastestReplica(true, "its disk is at the flood stage");
         } else if (ownDiskProgress.isOverdue() || isCutOff()) {
             resignToFastestReplica(
                     true, ownDiskProgress.isOverdue() ? "its disk is slow" : "it is cut off from its replicas");
@@ -260,15 +263,18 @@ final class InSyncManager {
     /** With {@code leaveSet}, this copy leaves in the same step if enough remain, so the successor need not wait for it. */
     private void resignTo(String successorNode, boolean leaveSet, String reason) {
         List<InSyncCopy> members = new ArrayList<>(copy.getShard().inSyncCopies());
-        long remainingCount = group.getPeers().stream()
-                .filter(peer -> peer.isInSync() && group.isAdmissible(peer))
-                .count();
-        if (leaveSet && remainingCount >= copy.getMinInSyncCopies()) {
+        if (leaveSet && countAdmissibleReplicas() >= copy.getMinInSyncCopies()) {
             members.removeIf(member -> member.nodeName().equals(copy.getNodeName()));
         }
         nextResignationMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
         LOG.info("shard {} resigns term {} to {} ({})", copy.getShardId(), log.getTerm(), successorNode, reason);
         submitRequest(members, copy.getShard().eligibleCopies(), successorNode);
+    }
+
+    private long countAdmissibleReplicas() {
+        return group.getPeers().stream()
+                .filter(peer -> peer.isInSync() && group.isAdmissible(peer))
+                .count();
     }
 
     private boolean isOwnNodeStopping() {

@@ -42,6 +42,8 @@ final class RemovalPolicy {
             return new Cause("the node is stopping", false);
         } else if (assigned.retiring()) {
             return new Cause("the copy is retiring", false);
+        } else if (node.isAtFloodStage()) {
+            return new Cause("its disk is at the flood stage", false);
         } else if (health.isDisconnected()) {
             return new Cause("the connection closed", false);
         } else if (health.isOverdue()) {

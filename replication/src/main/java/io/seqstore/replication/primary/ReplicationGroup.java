@@ -90,11 +90,12 @@ final class ReplicationGroup {
         }
     }
 
-    /** Returns whether a copy that is not in sync should be: its node is live and it is not retiring. */
+    /** Returns whether a copy that is not in sync should be: its node is live and has disk space, and it is not retiring. */
     boolean isAdmissible(Peer peer) {
         AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
         return assigned != null
                 && !assigned.retiring()
+                && !copy.getHost().isAtFloodStage(assigned.nodeName())
                 && copy.getHost().isLive(assigned.nodeName(), peer.identity.incarnation());
     }
 
@@ -158,9 +159,8 @@ final class ReplicationGroup {
     /** A retiring copy counts until it is unassigned, because the controller can still cancel its retirement. */
     private boolean isWithinRetention(Peer peer) {
         AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
-        long nowMillis = copy.getHost().getPorts().clock().getWallClockMillis();
         return assigned != null
-                && nowMillis - assigned.outOfSyncSinceMillis()
+                && copy.getAbsenceTimer().getAbsenceMillis(assigned)
                         < copy.getIndex().settings().getRetentionPeriodMillis();
     }
 

@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.simulator.check.CheckedStore;
 import io.seqstore.simulator.check.InvariantViolation;
@@ -108,6 +109,10 @@ public final class NodeProcess {
     /** Returns the store of an open copy. */
     public @Nullable CheckedStore findStore(ShardId shardId) {
         return ports.findOpenStore(shardId);
+    }
+
+    public List<DetachedCopy> listDetachedCopies() {
+        return storage.listDetachedCopies();
     }
 
     /** Reports a copy as corrupt, as a scrub would. */

@@ -17,6 +17,7 @@ import io.seqstore.replication.port.CopyListener;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.replication.port.HostPorts;
 import io.seqstore.replication.port.Outbox;
 import io.seqstore.simulator.check.CheckedStore;
@@ -116,6 +117,27 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     public void deleteCopy(ShardId shardId) throws IOException {
         cluster.getChecker().recordFilesDeleted(shardId, node.getName());
         storage.deleteCopy(shardId);
+    }
+
+    @Override
+    public List<ShardId> getUnrecoveredShards() {
+        return storage.getUnrecoveredShards();
+    }
+
+    @Override
+    public void detachCopy(ShardId shardId) throws IOException {
+        cluster.getChecker().recordFilesDeleted(shardId, node.getName());
+        storage.detachCopy(shardId);
+    }
+
+    @Override
+    public List<DetachedCopy> listDetachedCopies() {
+        return storage.listDetachedCopies();
+    }
+
+    @Override
+    public void deleteDetachedCopy(DetachedCopy copy) throws IOException {
+        storage.deleteDetachedCopy(copy);
     }
 
     @Override

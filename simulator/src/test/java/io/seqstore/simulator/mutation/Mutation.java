@@ -57,6 +57,57 @@ enum Mutation {
     NO_RETENTION_FOR_ABSENT_COPY("primary/ReplicationGroup", "|| isWithinRetention(peer)", ""),
     REPLAY_COMPACTED_HISTORY("primary/PeerSession", "report.globalCheckpoint() < unreplayableSeqNo", "false"),
 
+    UNASSIGN_ABSENT_COPY_EARLY(
+            "state/CopyPlanner",
+            "&& !isAwaited(shard, copy, settings.getDelayedTimeoutMillis(), pending, nowMillis)",
+            "",
+            "AbsentCopyScenarioTest#absentCopiesKeepTheirAssignmentsAndTheExtraCopyIsDropped"),
+    KEEP_EXTRA_COPY(
+            "state/CopyPlanner",
+            ".thenComparing(AssignedCopy::extra)",
+            "",
+            "AbsentCopyScenarioTest#absentCopiesKeepTheirAssignmentsAndTheExtraCopyIsDropped"),
+    RETENTION_BY_WALL_CLOCK(
+            "primary/ReplicationGroup",
+            "copy.getAbsenceTimer().getAbsenceMillis(assigned)",
+            "copy.getHost().getPorts().clock().getWallClockMillis() - assigned.outOfSyncSinceMillis()",
+            "AbsentCopyScenarioTest#clockJumpOfThePrimaryDoesNotEndTheRetentionWindow"),
+    DELETE_UNASSIGNED_FILES_AT_ONCE(
+            "LocalShard",
+            "storage.detachCopy(shardId);",
+            "storage.deleteCopy(shardId);",
+            "DetachedCopyScenarioTest#unassignedFilesAreKeptForTheRetentionWindow"),
+    DELETE_FILES_OF_UNAVAILABLE_SHARD(
+            "CopyFilePolicy",
+            "!metadata.hasStartedPrimary(shard) || startedCount < settings.getMinInSyncCopies()",
+            "false",
+            "DetachedCopyScenarioTest#filesOfAnUnavailableShardOutliveTheRetentionWindow"),
+    DELETE_FILES_OF_YELLOW_SHARD_FOR_SPACE(
+            "CopyFilePolicy",
+            "(needsSpace && green)",
+            "needsSpace",
+            "DetachedCopyScenarioTest#diskThatNeedsSpaceDeletesFilesOnlyOfAGreenShard"),
+    TREAT_ABSENT_INDEX_AS_DELETED(
+            "CopyFilePolicy",
+            "DeletedIndices.containsIndex(metadata, shardId.indexId())",
+            "true",
+            "DetachedCopyScenarioTest#indexThatIsMerelyAbsentFromTheMetadataKeepsItsFiles"),
+    RECREATE_SHARD_THAT_HAD_DATA(
+            "CopyFilePolicy",
+            "return knownHistoryId == 0;",
+            "return true;",
+            "DetachedCopyScenarioTest#metadataOfANewShardDoesNotEmptyAShardThatHadData"),
+    EMPTY_PRIMARY_WITHOUT_NEW_HISTORY(
+            "CopyFilePolicy",
+            "&& shard.historyId() > Math.max(1, knownHistoryId)",
+            "",
+            "DetachedCopyScenarioTest#nodeWithoutFilesDoesNotBecomeThePrimaryOfAnExistingHistory"),
+    ADMIT_COPY_AT_FLOOD_STAGE(
+            "primary/ReplicationGroup",
+            "&& !copy.getHost().isAtFloodStage(assigned.nodeName())",
+            "",
+            "FloodStageScenarioTest#replicaLeavesAndReturnsWithSpace"),
+
     PROMOTE_RECREATED_FILES(
             "OpenCopy",
             "member == null || creationIncarnation <= member.incarnation()",

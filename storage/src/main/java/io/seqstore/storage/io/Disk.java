@@ -29,6 +29,9 @@ public interface Disk {
     /** Atomically renames {@code source} within its directory, replacing a file at {@code target}. */
     void rename(Path source, Path target) throws IOException;
 
+    /** Creates a hard link to the file {@code existing}. */
+    void createLink(Path link, Path existing) throws IOException;
+
     /** Deletes a file, or a directory with its contents, if it exists. */
     void deleteRecursively(Path path) throws IOException;
 

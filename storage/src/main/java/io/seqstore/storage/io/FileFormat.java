@@ -23,6 +23,7 @@ public enum FileFormat {
     SEGMENT_INDEX("SQSI", 1),
     ID_RUN("SQID", 1),
     FILE_COPY("SQFC", 1),
+    DETACHED_COPY("SQDC", 1),
     SNAPSHOT("SQSN", 1),
     SNAPSHOT_INCREMENT("SQIN", 1),
     RAFT_LOG("SQRL", 1),

@@ -67,6 +67,11 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public void createLink(Path link, Path existing) throws IOException {
+        Files.createLink(link, existing);
+    }
+
+    @Override
     public void deleteRecursively(Path path) throws IOException {
         if (FileLookups.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
             for (String name : listNames(path)) {

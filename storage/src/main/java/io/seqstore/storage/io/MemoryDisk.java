@@ -129,6 +129,12 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public synchronized void createLink(Path link, Path existing) throws IOException {
+        MemoryInode inode = getInode(existing);
+        changeDirectory("create", link, map -> map.put(link, inode));
+    }
+
+    @Override
     public synchronized void deleteRecursively(Path path) throws IOException {
         if (exists(path)) {
             for (String name : listNames(path)) {

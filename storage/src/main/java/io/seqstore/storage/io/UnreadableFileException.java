@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class UnreadableFileException extends IOException {
     private static final long serialVersionUID = 1;
 
-    UnreadableFileException(String message, IOException cause) {
+    public UnreadableFileException(String message, Throwable cause) {
         super(message, cause);
     }
 }

@@ -29,6 +29,10 @@ final class WalDirectory {
     private final ConcurrentSkipListSet<Long> liveFiles = new ConcurrentSkipListSet<>();
     private final Queue<Long> spareFiles = new ArrayBlockingQueue<>(MAX_SPARE_FILE_COUNT);
     private volatile long firstPosition;
+
+    /** Files that start before this position are deleted instead of recycled. */
+    private volatile long firstRecyclablePosition;
+
     private volatile List<RetainedFile> retainedFiles = List.of();
 
     /** Creates the log in {@code newFormat} if it is absent, unless that is null. */
@@ -111,7 +115,9 @@ final class WalDirectory {
             disk.deleteRecursively(path);
         }
         Long spare = spareFiles.poll();
-        if (spare != null) {
+        if (spare != null && spare < firstRecyclablePosition) {
+            disk.deleteRecursively(getPath(spare));
+        } else if (spare != null) {
             disk.rename(getPath(spare), path);
         }
         WalFile file = openFile(startPosition);
@@ -137,11 +143,16 @@ final class WalDirectory {
         }
     }
 
+    void stopRecyclingBefore(long position) {
+        firstRecyclablePosition = position;
+    }
+
     /** Frees the disk space of the files that await recycling. */
     void deleteSpareFiles() throws IOException {
         for (Long spare = spareFiles.poll(); spare != null; spare = spareFiles.poll()) {
             disk.deleteRecursively(getPath(spare));
         }
+        disk.syncDirectory(directory);
     }
 
     private List<RetainedFile> selectRetainedFiles(long newFirstPosition, List<RecordRange> ranges) {
@@ -160,7 +171,7 @@ final class WalDirectory {
                 continue;
             }
             liveFiles.remove(startPosition);
-            if (!spareFiles.offer(startPosition)) {
+            if (startPosition < firstRecyclablePosition || !spareFiles.offer(startPosition)) {
                 disk.deleteRecursively(getPath(startPosition));
             }
         }

@@ -184,6 +184,16 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
+    /** Has the files of the durable records deleted instead of recycled, so that no later file holds their stale bytes. */
+    public void stopRecyclingDurableFiles() {
+        commitLock.lock();
+        try {
+            directory.stopRecyclingBefore(durablePosition);
+        } finally {
+            commitLock.unlock();
+        }
+    }
+
     /** Starts a new file, so that {@link #trimTo} can release everything that is durable now. */
     public void sealFile() throws IOException {
         commitLock.lock();

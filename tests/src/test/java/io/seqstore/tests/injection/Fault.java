@@ -15,6 +15,9 @@ public sealed interface Fault {
     /** Every write that would grow a file fails. */
     record FullDisk() implements Fault {}
 
+    /** The disk reports 1 MiB of free space, and still accepts writes. */
+    record NearlyFullDisk() implements Fault {}
+
     /** The next fsync of a matching file fails and discards the file's unsynced writes, as Linux does. */
     record FailedFsync(String pathPattern) implements Fault {}
 

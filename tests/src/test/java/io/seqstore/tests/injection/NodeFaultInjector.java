@@ -41,4 +41,9 @@ public final class NodeFaultInjector implements FaultInjector {
     public long getClockOffsetMillis() {
         return ActiveFault.getCurrent().fault() instanceof Fault.ClockJump(long offsetMillis) ? offsetMillis : 0;
     }
+
+    @Override
+    public long getMaxUsableBytes() {
+        return ActiveFault.getCurrent().fault() instanceof Fault.NearlyFullDisk ? 1 << 20 : Long.MAX_VALUE;
+    }
 }

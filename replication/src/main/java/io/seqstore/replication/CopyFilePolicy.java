@@ -1,0 +1,64 @@
+package io.seqstore.replication;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DeletedIndices;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.port.HostConfig;
+import java.util.Map;
+
+/** The pure decisions of a node to destroy the files of a shard, or to create empty ones. */
+final class CopyFilePolicy {
+    private static final long DEFAULT_RETENTION_MILLIS =
+            IndexSettings.parse(Map.of()).getRetentionPeriodMillis();
+
+    private CopyFilePolicy() {}
+
+    /** Returns whether files that have not belonged to an assigned copy for {@code detachedMillis} may be deleted. */
+    static boolean mayDeleteFiles(ClusterMetadata metadata, ShardId shardId, String nodeName, long detachedMillis) {
+        ShardMetadata shard = metadata.findShard(shardId);
+        if (shard == null) {
+            return DeletedIndices.containsIndex(metadata, shardId.indexId())
+                    || detachedMillis >= DEFAULT_RETENTION_MILLIS;
+        }
+        IndexSettings settings = metadata.getIndex(shardId.indexId()).settings();
+        long startedCount = shard.inSyncCopies().stream()
+                .filter(copy -> metadata.isCopyStarted(shard, copy.nodeName()))
+                .count();
+        if (!metadata.hasStartedPrimary(shard) || startedCount < settings.getMinInSyncCopies()) {
+            return false;
+        }
+        NodeMetadata node = metadata.findNode(nodeName);
+        boolean needsSpace = node != null && node.diskState() != DiskState.NORMAL;
+        // The shard cannot become green before this node has the space for its new copy.
+        boolean awaitsSpace = node != null
+                && node.isAtFloodStage()
+                && shard.findAssignedCopy(nodeName) != null
+                && !metadata.isCopyStarted(shard, nodeName);
+        boolean green = startedCount + (awaitsSpace ? 1 : 0) >= settings.getCopyCount();
+        return detachedMillis >= settings.getRetentionPeriodMillis() || (needsSpace && green);
+    }
+
+    /**
+     * Returns whether a node without files may create an empty copy. One that counts as complete needs a shard that never
+     * had a primary, or a new history, which only an operator starts. The unreadable files of an in-sync copy may be the
+     * last ones, so they stay in place until it is removed, and those of an eligible copy until the shard has a primary.
+     *
+     * @param knownHistoryId the highest history in which the node knew the shard to have had a primary, or 0
+     */
+    static boolean mayCreateEmptyCopy(ShardMetadata shard, HostConfig node, long knownHistoryId) {
+        if (shard.primaryTerm() == 0) {
+            return knownHistoryId == 0;
+        }
+        InSyncCopy member = shard.primaryNode() == null
+                ? shard.findCandidate(node.nodeName())
+                : shard.findInSyncCopy(node.nodeName());
+        return member == null
+                || (shard.isPrimary(node.nodeName(), node.incarnation())
+                        && shard.historyId() > Math.max(1, knownHistoryId));
+    }
+}

@@ -1,0 +1,55 @@
+package io.seqstore.replication;
+
+import io.seqstore.replication.copy.HostContext;
+import io.seqstore.replication.port.CopyStorage;
+import io.seqstore.replication.port.DetachedCopy;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the detached copies of one host's shards once {@link CopyFilePolicy} allows it. Their age is the running time
+ * of this process, so that no wrong clock shortens it.
+ */
+final class DetachedCopyCleaner {
+    private static final Logger LOG = LoggerFactory.getLogger(DetachedCopyCleaner.class);
+
+    private final HostContext host;
+    private final Map<DetachedCopy, Long> firstSeenMillis = new HashMap<>();
+    private final Set<DetachedCopy> pendingDeletions = new HashSet<>();
+
+    DetachedCopyCleaner(HostContext host) {
+        this.host = host;
+    }
+
+    void deleteExpiredCopies() {
+        CopyStorage storage = host.getPorts().storage();
+        List<DetachedCopy> copies = storage.listDetachedCopies().stream()
+                .filter(copy -> host.getConfig().ownsShard().test(copy.shardId()))
+                .toList();
+        firstSeenMillis.keySet().retainAll(Set.copyOf(copies));
+        for (DetachedCopy copy : copies) {
+            long ageMillis = host.getNowMillis() - firstSeenMillis.computeIfAbsent(copy, _ -> host.getNowMillis());
+            if (CopyFilePolicy.mayDeleteFiles(
+                            host.getMetadata(), copy.shardId(), host.getConfig().nodeName(), ageMillis)
+                    && pendingDeletions.add(copy)) {
+                host.getPorts()
+                        .executor()
+                        .execute(
+                                () -> {
+                                    storage.deleteDetachedCopy(copy);
+                                    return copy;
+                                },
+                                pendingDeletions::remove,
+                                failure -> {
+                                    LOG.warn("cannot delete {}: {}", copy, failure.toString());
+                                    pendingDeletions.remove(copy);
+                                });
+            }
+        }
+    }
+}

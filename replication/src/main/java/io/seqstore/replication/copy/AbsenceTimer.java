@@ -1,0 +1,43 @@
+package io.seqstore.replication.copy;
+
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ShardMetadata;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Measures how long each copy of a shard has been out of sync, in this process's running time. Wall clocks count only
+ * for the time before the local copy was opened, so a later jump ends no retention window.
+ */
+public final class AbsenceTimer {
+    private record Absence(long copyId, long outOfSyncSinceMillis) {
+        static Absence of(AssignedCopy copy) {
+            return new Absence(copy.copyId(), copy.outOfSyncSinceMillis());
+        }
+    }
+
+    private final HostContext host;
+    private Map<Absence, Long> startMillis = new HashMap<>();
+
+    AbsenceTimer(HostContext host, ShardMetadata shard) {
+        this.host = host;
+        long wallClockMillis = host.getPorts().clock().getWallClockMillis();
+        for (AssignedCopy copy : shard.assignedCopies()) {
+            long elapsedMillis = Math.max(0, wallClockMillis - copy.outOfSyncSinceMillis());
+            startMillis.put(Absence.of(copy), host.getNowMillis() - elapsedMillis);
+        }
+    }
+
+    void applyMetadata(ShardMetadata shard) {
+        Map<Absence, Long> previous = startMillis;
+        startMillis = new HashMap<>();
+        for (AssignedCopy copy : shard.assignedCopies()) {
+            startMillis.put(Absence.of(copy), previous.getOrDefault(Absence.of(copy), host.getNowMillis()));
+        }
+    }
+
+    /** {@code copy} is out of sync in the latest metadata. */
+    public long getAbsenceMillis(AssignedCopy copy) {
+        return host.getNowMillis() - startMillis.getOrDefault(Absence.of(copy), host.getNowMillis());
+    }
+}

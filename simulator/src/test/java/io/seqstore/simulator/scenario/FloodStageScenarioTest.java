@@ -1,0 +1,47 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.controller.state.Command;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+class FloodStageScenarioTest extends Scenario {
+    @Test
+    void replicaLeavesAndReturnsWithSpace() {
+        assertCopyLeavesAndReturns(replicaA);
+    }
+
+    @Test
+    void primaryLeavesAndReturnsWithSpace() {
+        assertCopyLeavesAndReturns(primary);
+    }
+
+    @Test
+    void copyStaysWhereTheMinimumWouldNotRemain() {
+        setDiskState(replicaA, DiskState.AT_FLOOD_STAGE);
+        setDiskState(primary, DiskState.AT_FLOOD_STAGE);
+
+        assertThat(isInSyncSet(primary)).isTrue();
+        assertThat(getShard().inSyncCopies()).hasSize(2);
+        assertThat(getShard().primaryTerm()).isOne();
+    }
+
+    private void assertCopyLeavesAndReturns(SimulatedNode node) {
+        setDiskState(node, DiskState.AT_FLOOD_STAGE);
+        assertThat(isInSyncSet(node)).isFalse();
+        long seqNo = indexDocument("a").getSeqNo(0);
+        scheduler.runFor(10_000);
+        assertThat(getStatus(node).maxSeqNo()).isLessThan(seqNo);
+
+        setDiskState(node, DiskState.NORMAL);
+
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    private void setDiskState(SimulatedNode node, DiskState state) {
+        controller.commitCommand(new Command.SetDiskState(node.getName(), state));
+        scheduler.runFor(1_000);
+    }
+}

@@ -1,0 +1,82 @@
+package io.seqstore.tests.recovery;
+
+import static io.seqstore.tests.Polling.retryUntilSuccess;
+import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.tests.recovery.DataFiles.listFiles;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Follows the procedure "Erase a document" of docs/operations.md. */
+class ErasureIT {
+    private static final String SECRET = "zq7xv3kw9jm5tp1r";
+
+    @Test
+    void noFileHoldsTheSourceOfADeletedDocument() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.builder(3).withSetting("storage.wal.size", "1mb").start()) {
+            JsonClient client = cluster.getClient();
+            TestIndex otherIndex = new TestIndex(cluster, "other", Map.of());
+            new TestIndex(cluster, "logs", Map.of()).appendDocuments(100);
+            // Each write is in another log file, so that some of these files are recycled.
+            for (int round = 0; round < 20; round++) {
+                client.put("/logs/_doc/1", Map.of("message", SECRET)).requireSuccess();
+                otherIndex.appendDocuments(10_000);
+            }
+            client.post("/logs/_flush").requireSuccess();
+            long seqNo = client.delete("/logs/_doc/1")
+                    .requireSuccess()
+                    .get("_seq_no")
+                    .asLong();
+            assertThat(findFilesWithSecret(cluster))
+                    .anyMatch(file -> file.toString().endsWith(".wal"));
+
+            for (String nodeName : cluster.getDataNodeNames()) {
+                waitUntil("the history of " + nodeName + " ends after seqNo=" + seqNo, () -> {
+                    assertThat(client.post("/logs/_forcemerge")
+                                    .requireSuccess()
+                                    .at("/_shards/failed")
+                                    .asInt())
+                            .isZero();
+                    return client.get("/logs/_operations?shard=0&from_seq_no=" + seqNo + "&preference=_only_nodes:"
+                                            + nodeName)
+                                    .status()
+                            == 410;
+                });
+            }
+
+            assertThat(findFilesWithSecret(cluster)).isEmpty();
+            cluster.killNodes("node-1", "node-2", "node-3");
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+            assertThat(client.get("/other/_count").requireSuccess().get("count").asInt())
+                    .isEqualTo(200_000);
+        }
+    }
+
+    private static List<Path> findFilesWithSecret(TestCluster cluster) {
+        return retryUntilSuccess(
+                "all files are read",
+                () -> cluster.getDataNodeNames().stream()
+                        .flatMap(nodeName -> listFiles(cluster, nodeName, ".*").stream())
+                        .filter(ErasureIT::containsSecret)
+                        .toList());
+    }
+
+    private static boolean containsSecret(Path file) {
+        try {
+            return Files.readString(file, ISO_8859_1).contains(SECRET);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -32,6 +32,7 @@ import picocli.CommandLine.Command;
             StatusCommand.class,
             SafeToStopCommand.class,
             DrainCommand.class,
+            FinalizeUpgradeCommand.class,
             PromoteStaleCommand.class,
             RecoverMetadataCommand.class,
             SalvageCommand.class

@@ -44,6 +44,7 @@ public sealed interface Command {
             case 13 -> new PromoteStaleCopy(reader.readShardId(), reader.readVarLong(), reader.readString());
             case 14 -> new AcceptMetadataLoss(reader.readLong());
             case 15 -> new SetLinksImpaired(reader.readString(), reader.readBoolean());
+            case 16 -> new FinalizeFeatureLevel(reader.readVarInt());
             case 20 ->
                 new RecordFinalPosition(
                         reader.readString(), reader.readVarLong(), reader.readString(), reader.readLong());
@@ -141,6 +142,14 @@ public sealed interface Command {
         @Override
         public void writeTo(WireWriter writer) {
             writer.writeByte(7).writeLong(transactionId).writeCollection(changes, MetadataChange::writeTo);
+        }
+    }
+
+    /** Raises the cluster's feature level, if every registered node supports {@code level}. */
+    record FinalizeFeatureLevel(int level) implements Command {
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeByte(16).writeVarInt(level);
         }
     }
 

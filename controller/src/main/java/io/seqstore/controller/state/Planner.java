@@ -104,6 +104,7 @@ public final class Planner {
     private long applyCommand(Command command, long timeMillis) {
         switch (command) {
             case Command.RegisterNode register -> {
+                FeatureLevelPlanner.admitNode(editor, register.descriptor());
                 return nodes.registerNode(register, timeMillis);
             }
             case Command.InitializeCluster initialize -> {
@@ -121,6 +122,7 @@ public final class Planner {
             case Command.SetLinksImpaired set ->
                 nodes.updateNode(set.nodeName(), node -> node.withLinksImpaired(set.linksImpaired()));
             case Command.RecordFinalPosition position -> nodes.recordFinalPosition(position);
+            case Command.FinalizeFeatureLevel(int level) -> FeatureLevelPlanner.finalizeLevel(editor, level);
             case Command.RemoveNode remove -> nodes.removeNode(remove.nodeName(), shards);
             case Command.Transaction transaction -> transactions.executeTransaction(transaction, timeMillis);
             case Command.ChangeInSyncSet change -> {

@@ -17,29 +17,26 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
-import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.client.ShardRequestBatcher;
 import io.seqstore.controller.client.UsageSampler;
 import io.seqstore.controller.client.VersionReader;
 import io.seqstore.controller.client.WitnessStore;
-import io.seqstore.controller.protocol.ControlThreads;
+import io.seqstore.controller.port.ControllerPorts;
+import io.seqstore.controller.port.EventLoop;
+import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
-import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -58,25 +55,27 @@ public final class ControllerClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+    private static final long REGISTRATION_RETRY_MILLIS = 1_000;
     private static final long USAGE_INTERVAL_MILLIS = 5_000;
     private static final long WITNESS_INTERVAL_MILLIS = 1_000;
 
     /** The value of a committed command, with metadata that contains its effect. */
     private record Committed(long value, ClusterMetadata metadata) {}
 
-    private final ScheduledExecutorService executor = ControlThreads.createExecutor("controller-client");
-    private final ScheduledExecutorService heartbeatExecutor = ControlThreads.createExecutor("heartbeat");
-    private final ScheduledExecutorService diskExecutor = ControlThreads.createExecutor("controller-client-disk");
+    private final EventLoop loop;
+    private final EventLoop heartbeatLoop;
+    private final EventLoop diskLoop;
     private final CompletableFuture<StoreException> eviction = new CompletableFuture<>();
     private final Settings settings;
-    private final Transport transport;
+    private final ControllerPorts ports;
+    private final Network network;
     private final String nodeName;
     private final IncarnationFile incarnationFile;
     private final WitnessStore witnessStore;
     private final LeaderRequests leaderRequests;
     private final MetadataSubscription subscription;
     private final ShardRequestBatcher shardRequests;
-    private final UsageSampler usageSampler;
+    private final UsageSampler usageSampler = new UsageSampler();
     private final VersionReader versionReader;
     private volatile LongSupplier durableLogPosition = () -> 0;
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
@@ -84,42 +83,43 @@ public final class ControllerClient implements AutoCloseable {
     private volatile long incarnation;
     private volatile boolean stopping;
 
-    private ControllerClient(Settings settings, Transport transport) throws IOException {
+    /** Starts following the metadata. It does not wait for a controller. {@link #close} closes {@code ports}. */
+    public ControllerClient(Settings settings, ControllerPorts ports, WitnessStore witnessStore) throws IOException {
         this.settings = settings;
-        this.transport = transport;
-        nodeName = settings.get(NodeSettings.NODE_NAME);
-        Path dataDirectory = Files.createDirectories(settings.get(NodeSettings.PATH_DATA));
-        NodeNameFile.verifyName(dataDirectory, nodeName);
-        incarnationFile = new IncarnationFile(dataDirectory);
-        witnessStore = new WitnessStore(nodeName, dataDirectory, settings.get(ControllerSettings.PATH_RUNTIME));
-        leaderRequests = new LeaderRequests(transport, executor);
+        this.ports = ports;
+        this.witnessStore = witnessStore;
+        network = ports.getNetwork();
+        nodeName = network.getLocalAddress().name();
+        incarnationFile = new IncarnationFile(ports.getDisk(), ports.getDataDirectory());
+        loop = ports.createEventLoop("controller-client");
+        heartbeatLoop = ports.createEventLoop("heartbeat");
+        diskLoop = ports.createEventLoop("controller-client-disk");
+        leaderRequests = new LeaderRequests(network, loop);
         subscription = new MetadataSubscription(
-                transport,
-                executor,
+                ports,
+                loop,
                 leaderRequests,
-                ControllerSettings.getControllers(settings, transport),
+                ControllerSettings.getControllers(settings, network.getLocalAddress()),
                 witnessStore);
         shardRequests =
-                new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), executor);
+                new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), loop);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
         subscription.getDivergence().thenAccept(failure -> eviction.complete(StoreException.from(failure)));
-        usageSampler = new UsageSampler(dataDirectory);
+        network.registerHandler(MessageTypes.PING, (_, _) -> CompletableFuture.completedFuture(new WireWriter(0)));
+        network.registerHandler(
+                MessageTypes.READ_WITNESS,
+                (_, _) -> CompletableFuture.supplyAsync(
+                        () -> witnessStore.getExactWitness().writeTo(new WireWriter().writeString(nodeName)), loop));
+        loop.execute(subscription::pollControllers);
+        heartbeatLoop.scheduleRepeated(Heartbeat.INTERVAL_MILLIS, this::sendHeartbeats);
+        diskLoop.scheduleRepeated(USAGE_INTERVAL_MILLIS, this::reportUsage);
+        diskLoop.scheduleRepeated(WITNESS_INTERVAL_MILLIS, witnessStore::persistWitness);
     }
 
-    /** Starts following the metadata. It does not wait for a controller. */
+    /** Starts the client of a server process. */
     public static ControllerClient start(Settings settings, Transport transport) throws IOException {
-        ControllerClient client = new ControllerClient(settings, transport);
-        transport.registerHandler(MessageTypes.PING, message -> message.respond(new WireWriter(0)));
-        transport.registerHandler(
-                MessageTypes.READ_WITNESS,
-                message -> client.executor.execute(() -> message.respond(
-                        client.witnessStore.getExactWitness().writeTo(new WireWriter().writeString(client.nodeName)))));
-        client.executor.execute(client.subscription::pollControllers);
-        ControlThreads.scheduleRepeated(client.heartbeatExecutor, Heartbeat.INTERVAL_MILLIS, client::sendHeartbeats);
-        ControlThreads.scheduleRepeated(client.diskExecutor, USAGE_INTERVAL_MILLIS, client::reportUsage);
-        ControlThreads.scheduleRepeated(
-                client.diskExecutor, WITNESS_INTERVAL_MILLIS, client.witnessStore::persistWitness);
-        return client;
+        return new ControllerClient(
+                settings, new LocalPorts(settings, transport), ControllerSettings.openWitnessStore(settings));
     }
 
     /**
@@ -136,11 +136,11 @@ public final class ControllerClient implements AutoCloseable {
                 nodeName,
                 settings.get(NodeSettings.NODE_RACK),
                 NodeSettings.getHostId(settings),
-                transport.getLocalEndpoint(),
+                network.getLocalAddress().endpoint(),
                 httpEndpoint,
                 roles.contains("controller"),
                 roles.contains("data"));
-        long processId = ThreadLocalRandom.current().nextLong();
+        long processId = ports.getRandom().nextLong();
         long startPosition = logPosition.getAsLong();
         return attemptRegistration(metadata -> {
                     NodeMetadata previous = metadata.findNode(nodeName);
@@ -157,7 +157,7 @@ public final class ControllerClient implements AutoCloseable {
                             incarnationFile.recordIncarnation(committed.value);
                             return adoptIncarnation(committed.value);
                         },
-                        diskExecutor);
+                        diskLoop);
     }
 
     /** Returns {@link ClusterMetadata#EMPTY} until a controller has answered. */
@@ -213,8 +213,7 @@ public final class ControllerClient implements AutoCloseable {
 
     /** Applies {@code changes} atomically and at most once. After status 503 the outcome is unknown. */
     public CompletableFuture<ClusterMetadata> executeTransaction(List<? extends MetadataChange> changes) {
-        return executeCommand(
-                new Command.Transaction(ThreadLocalRandom.current().nextLong(), List.copyOf(changes)));
+        return executeCommand(new Command.Transaction(ports.getRandom().nextLong(), List.copyOf(changes)));
     }
 
     /** Commits {@code command} and returns metadata that contains its effect. */
@@ -236,16 +235,14 @@ public final class ControllerClient implements AutoCloseable {
     /** Has this node marked {@link NodeState#STOPPING}. */
     public void announceShutdown() {
         stopping = true;
-        heartbeatExecutor.execute(this::sendHeartbeats);
+        heartbeatLoop.execute(this::sendHeartbeats);
     }
 
     @Override
     public void close() {
-        heartbeatExecutor.shutdownNow();
-        executor.shutdownNow();
+        ports.close();
         sendHeartbeats();
-        diskExecutor.execute(witnessStore::persistWitness);
-        diskExecutor.close();
+        witnessStore.persistWitness();
     }
 
     private CompletableFuture<Committed> attemptRegistration(Function<ClusterMetadata, Command> commandFactory) {
@@ -259,13 +256,13 @@ public final class ControllerClient implements AutoCloseable {
                     return CompletableFuture.completedFuture(commandFactory)
                             .thenComposeAsync(
                                     this::attemptRegistration,
-                                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, executor));
+                                    retry -> loop.schedule(REGISTRATION_RETRY_MILLIS, retry));
                 });
     }
 
     private long adoptIncarnation(long registeredIncarnation) {
         incarnation = registeredIncarnation;
-        heartbeatExecutor.execute(this::sendHeartbeats);
+        heartbeatLoop.execute(this::sendHeartbeats);
         subscription
                 .waitUntil(metadata -> {
                     NodeMetadata node = metadata.findNode(nodeName);
@@ -290,27 +287,23 @@ public final class ControllerClient implements AutoCloseable {
         });
     }
 
-    /** Runs on the executor, so listeners have seen any version that is already present. */
+    /** Runs on the event loop, so listeners have seen any version that is already present. */
     private CompletableFuture<ClusterMetadata> waitForVersion(long version, Duration timeout) {
         ClusterMetadata present = getMetadata();
         if (present.getVersion() >= version) {
             return CompletableFuture.completedFuture(present);
         }
-        return waitForMetadata(metadata -> metadata.getVersion() >= version, timeout)
-                .exceptionally(failure -> {
-                    throw new StoreException(
-                            503,
-                            "master_not_discovered_exception",
-                            "metadata version=" + version + " was committed but not received",
-                            failure);
-                });
+        CompletableFuture<ClusterMetadata> result =
+                subscription.waitUntil(metadata -> metadata.getVersion() >= version);
+        leaderRequests.failAfter(result, timeout, "metadata version=" + version + " was committed but not received");
+        return result;
     }
 
     private void sendHeartbeats() {
         Heartbeat heartbeat =
                 new Heartbeat(incarnation, stopping, durableLogPosition.getAsLong(), witnessStore.getWitness());
         for (NodeAddress controller : subscription.getReachableControllers()) {
-            transport.send(controller, Lane.CONTROL, MessageTypes.HEARTBEAT, heartbeat.encode());
+            network.send(controller, MessageTypes.HEARTBEAT, heartbeat.encode());
         }
     }
 
@@ -318,13 +311,11 @@ public final class ControllerClient implements AutoCloseable {
         try {
             NodeAddress leader = leaderRequests.getLeader();
             if (leader != null && !stopping) {
-                transport.send(
-                        leader,
-                        Lane.CONTROL,
-                        MessageTypes.REPORT_USAGE,
-                        usageSampler
-                                .sampleUsage(writeCounters.get(), impairedPeers.get())
-                                .encode());
+                var usage = new NodeUsage(
+                        ports.readDiskUsedFraction(),
+                        usageSampler.sampleWriteRates(writeCounters.get(), ports.getMonotonicMillis()),
+                        impairedPeers.get());
+                network.send(leader, MessageTypes.REPORT_USAGE, usage.encode());
             }
         } catch (IOException e) {
             LOG.warn("cannot access the data directory: {}", e.toString());

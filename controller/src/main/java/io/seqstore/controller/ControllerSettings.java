@@ -5,7 +5,8 @@ import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
-import io.seqstore.transport.Transport;
+import io.seqstore.controller.client.WitnessStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,17 +49,22 @@ public final class ControllerSettings {
         return timeout;
     }
 
+    static WitnessStore openWitnessStore(Settings settings) throws IOException {
+        return new WitnessStore(
+                settings.get(NodeSettings.NODE_NAME), settings.get(NodeSettings.PATH_DATA), settings.get(PATH_RUNTIME));
+    }
+
     /** Returns {@code cluster.controllers}, or only this node if that is empty. */
-    static List<NodeAddress> getControllers(Settings settings, Transport transport) {
+    public static List<NodeAddress> getControllers(Settings settings, NodeAddress localAddress) {
         List<NodeAddress> controllers = settings.get(NodeSettings.CLUSTER_CONTROLLERS);
         String nodeName = settings.get(NodeSettings.NODE_NAME);
         for (NodeAddress controller : controllers) {
-            if (controller.endpoint().equals(transport.getLocalEndpoint())
+            if (controller.endpoint().equals(localAddress.endpoint())
                     && !controller.name().equals(nodeName)) {
                 throw new IllegalArgumentException("node.name is [" + nodeName
                         + "], but cluster.controllers lists this node's address as [" + controller + "]");
             }
         }
-        return controllers.isEmpty() ? List.of(new NodeAddress(nodeName, transport.getLocalEndpoint())) : controllers;
+        return controllers.isEmpty() ? List.of(localAddress) : controllers;
     }
 }

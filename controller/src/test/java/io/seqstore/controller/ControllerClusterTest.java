@@ -15,6 +15,7 @@ import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataLossReport;
 import io.seqstore.controller.server.FailureDetector;
+import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -271,7 +272,8 @@ class ControllerClusterTest {
         // The followers apply the registrations with the leader's next heartbeat.
         Thread.sleep(500);
         CompletableFuture<Boolean> released = new CompletableFuture<>();
-        followers.forEach(name -> cluster.getServer(name).runOnControllerThread(released::join));
+        followers.forEach(
+                name -> cluster.getServer(name).getCore().getEventLoop().execute(released::join));
         Thread.sleep(3 * FailureDetector.TICK_MILLIS);
         List<CompletableFuture<Long>> versions = followers.stream()
                 .map(name -> cluster.getTransport(name)
@@ -287,8 +289,8 @@ class ControllerClusterTest {
         try {
             committedVersion = putEntry("last", "1").getVersion();
             cluster.killMembers(leader);
-            waitUntil(() ->
-                    followers.stream().anyMatch(name -> cluster.getServer(name).isRaftLeader()));
+            waitUntil(() -> followers.stream()
+                    .anyMatch(name -> cluster.getServer(name).getCore().isElected()));
         } finally {
             released.complete(true);
         }
@@ -316,7 +318,7 @@ class ControllerClusterTest {
 
     @Test
     void dataDirectoryRefusesAnotherNodeName() {
-        assertThatThrownBy(() -> NodeNameFile.verifyName(directory.resolve("a"), "b"))
+        assertThatThrownBy(() -> NodeNameFile.verifyName(new LocalDisk(), directory.resolve("a"), "b"))
                 .hasMessageContainingAll("node.name [b]", "[a]");
     }
 

@@ -2,9 +2,12 @@ package io.seqstore.controller.client;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.controller.protocol.StateFile;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -15,12 +18,14 @@ import org.slf4j.LoggerFactory;
 public final class IncarnationFile {
     private static final Logger LOG = LoggerFactory.getLogger(IncarnationFile.class);
 
+    private final Disk disk;
     private final Path path;
     private final long recordedIncarnation;
 
-    public IncarnationFile(Path dataDirectory) throws IOException {
+    public IncarnationFile(Disk disk, Path dataDirectory) throws IOException {
+        this.disk = disk;
         path = dataDirectory.resolve("node.incarnation");
-        recordedIncarnation = readIncarnation(path);
+        recordedIncarnation = readIncarnation();
     }
 
     /** Returns the value at process start. */
@@ -33,20 +38,23 @@ public final class IncarnationFile {
         Consumer<WireWriter> encoder = writer -> writer.writeLong(incarnation);
         try {
             try {
-                StateFile.writeFile(path, encoder);
+                FileFormat.CLUSTER_STATE.writeFile(disk, path, encoder);
             } catch (IOException e) {
                 // A node must be able to join with a full disk, or it could never learn that its files may be deleted.
                 LOG.warn("cannot replace [{}], so it is overwritten: {}", path, e.toString());
-                StateFile.overwriteFile(path, encoder);
+                try (DiskFile file = disk.openForWrite(path)) {
+                    file.write(0, ByteBuffer.wrap(FileFormat.CLUSTER_STATE.encodeContent(encoder)));
+                    file.sync();
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static long readIncarnation(Path path) throws IOException {
+    private long readIncarnation() throws IOException {
         try {
-            return StateFile.readFile(path).readLong();
+            return FileFormat.CLUSTER_STATE.readFile(disk, path).readLong();
         } catch (NoSuchFileException e) {
             return Long.MAX_VALUE; // No process has joined a cluster from this disk, so it has no copy to distrust.
         } catch (CorruptDataException e) {

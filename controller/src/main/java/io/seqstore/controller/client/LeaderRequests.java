@@ -4,21 +4,18 @@ import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.port.EventLoop;
+import io.seqstore.controller.port.Messenger;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.state.Command;
-import io.seqstore.transport.Lane;
-import io.seqstore.transport.Transport;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Sends idempotent requests to the controller leader, and repeats them after status 503 and after a leader change. */
+/** Sends idempotent requests to the controller leader, and repeats them after status 503 and after a leader change. Thread-safe. */
 public final class LeaderRequests {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
     private static final long RETRY_DELAY_MILLIS = 100;
@@ -26,15 +23,15 @@ public final class LeaderRequests {
 
     private record Request(int messageType, byte[] payload, CompletableFuture<WireReader> response) {}
 
-    private final Transport transport;
-    private final ScheduledExecutorService executor;
-    private final Set<Request> pendingRequests = ConcurrentHashMap.newKeySet();
+    private final Messenger messenger;
+    private final EventLoop loop;
+    private final Set<Request> pendingRequests = new LinkedHashSet<>();
     private volatile @Nullable NodeAddress leader;
     private long leaderTerm;
 
-    public LeaderRequests(Transport transport, ScheduledExecutorService executor) {
-        this.transport = transport;
-        this.executor = executor;
+    public LeaderRequests(Messenger messenger, EventLoop loop) {
+        this.messenger = messenger;
+        this.loop = loop;
     }
 
     public @Nullable NodeAddress getLeader() {
@@ -42,27 +39,31 @@ public final class LeaderRequests {
     }
 
     public CompletableFuture<WireReader> sendRequest(int messageType, WireWriter payload, Duration timeout) {
-        if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
-            return CompletableFuture.failedFuture(
-                    StoreException.ofOverload(MAX_PENDING_REQUESTS + " requests already wait for the controller"));
-        }
-        Request request = new Request(messageType, payload.toByteArray(), new CompletableFuture<>());
-        pendingRequests.add(request);
-        executor.execute(() -> sendAttempt(request, leaderTerm));
-        return request.response
-                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .handle((response, failure) -> {
-                    pendingRequests.remove(request);
-                    if (failure instanceof TimeoutException) {
-                        throw new StoreException(
-                                503,
-                                "master_not_discovered_exception",
-                                "no controller leader answered within " + timeout.toMillis() + " ms");
-                    } else if (failure != null) {
-                        throw StoreException.from(failure);
-                    }
-                    return response;
-                });
+        CompletableFuture<WireReader> response = new CompletableFuture<>();
+        Request request = new Request(messageType, payload.toByteArray(), response);
+        loop.execute(() -> {
+            if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+                response.completeExceptionally(
+                        StoreException.ofOverload(MAX_PENDING_REQUESTS + " requests already wait for the controller"));
+                return;
+            }
+            pendingRequests.add(request);
+            response.whenComplete((_, _) -> pendingRequests.remove(request));
+            failAfter(response, timeout, "no controller leader answered");
+            sendAttempt(request, leaderTerm);
+        });
+        // A caller that completes its future must not run the removal on its own thread.
+        return response.copy();
+    }
+
+    /** Fails {@code future} with status 503 unless it completes within {@code timeout}. */
+    public void failAfter(CompletableFuture<?> future, Duration timeout, String problem) {
+        loop.schedule(timeout.toMillis(), () -> {
+            if (!future.isDone()) {
+                future.completeExceptionally(new StoreException(
+                        503, "master_not_discovered_exception", problem + " within " + timeout.toMillis() + " ms"));
+            }
+        });
     }
 
     /** The response holds the metadata version after the commands, then their {@link CommandResult}s. */
@@ -79,7 +80,7 @@ public final class LeaderRequests {
         if (term != leaderTerm || !controller.equals(leader)) {
             leader = controller;
             leaderTerm = term;
-            pendingRequests.forEach(request -> sendAttempt(request, term));
+            List.copyOf(pendingRequests).forEach(request -> sendAttempt(request, term));
         }
     }
 
@@ -90,19 +91,18 @@ public final class LeaderRequests {
         }
         WireWriter payload =
                 new WireWriter(request.payload.length).writeRawBytes(request.payload, 0, request.payload.length);
-        transport
-                .request(destination, Lane.CONTROL, request.messageType, payload, ATTEMPT_TIMEOUT)
+        messenger
+                .request(destination, request.messageType, payload, ATTEMPT_TIMEOUT)
                 .whenCompleteAsync(
                         (response, failure) -> {
                             if (failure == null) {
                                 request.response.complete(response);
                             } else if (StoreException.from(failure).getStatus() == 503) {
-                                executor.schedule(
-                                        () -> sendAttempt(request, term), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                                loop.schedule(RETRY_DELAY_MILLIS, () -> sendAttempt(request, term));
                             } else {
                                 request.response.completeExceptionally(failure);
                             }
                         },
-                        executor);
+                        loop);
     }
 }

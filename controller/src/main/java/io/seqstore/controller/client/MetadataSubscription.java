@@ -6,25 +6,25 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.controller.port.ControllerPorts;
+import io.seqstore.controller.port.EventLoop;
+import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.state.DivergedStateException;
-import io.seqstore.transport.Lane;
-import io.seqstore.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -41,39 +41,42 @@ public final class MetadataSubscription {
     private static final long SLOW_RETRY_DELAY_MILLIS = 500;
 
     private static final long REFUSAL_DELAY_MILLIS = 2_000;
-    private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long WARNING_INTERVAL_MILLIS = 10_000;
 
     private record Update(ClusterMetadata metadata, MetadataDelta delta) {}
 
     private final CompletableFuture<DivergedStateException> divergence = new CompletableFuture<>();
-    private final Transport transport;
-    private final ScheduledExecutorService executor;
+    private final ControllerPorts ports;
+    private final Network network;
+    private final EventLoop loop;
     private final LeaderRequests leaderRequests;
     private final List<NodeAddress> configuredControllers;
     private final WitnessStore witnessStore;
     private final List<BiConsumer<ClusterMetadata, MetadataDelta>> listeners = new ArrayList<>();
-    private final Set<Runnable> waiters = ConcurrentHashMap.newKeySet();
+    private final Set<Runnable> waiters = new LinkedHashSet<>();
     private final Set<NodeAddress> polledControllers = new HashSet<>();
     private final Set<NodeAddress> unreachableControllers = ConcurrentHashMap.newKeySet();
     private final Map<NodeAddress, List<NodeAddress>> reportedVoters = new HashMap<>();
     private volatile List<NodeAddress> controllers;
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
-    private long nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS / 5;
+    private long nextWarningMillis;
 
     public MetadataSubscription(
-            Transport transport,
-            ScheduledExecutorService executor,
+            ControllerPorts ports,
+            EventLoop loop,
             LeaderRequests leaderRequests,
             List<NodeAddress> configuredControllers,
             WitnessStore witnessStore) {
-        this.transport = transport;
-        this.executor = executor;
+        this.ports = ports;
+        network = ports.getNetwork();
+        nextWarningMillis = ports.getMonotonicMillis() + WARNING_INTERVAL_MILLIS / 5;
+        this.loop = loop;
         this.leaderRequests = leaderRequests;
         this.configuredControllers = configuredControllers;
         this.witnessStore = witnessStore;
         controllers = configuredControllers;
         if (!witnessStore.getClusterUuid().isEmpty()) {
-            transport.setClusterUuid(witnessStore.getClusterUuid());
+            network.setClusterUuid(witnessStore.getClusterUuid());
         }
     }
 
@@ -94,7 +97,7 @@ public final class MetadataSubscription {
     }
 
     public void addListener(BiConsumer<ClusterMetadata, MetadataDelta> listener) {
-        executor.execute(() -> {
+        loop.execute(() -> {
             listeners.add(listener);
             if (metadata.getVersion() > 0) {
                 listener.accept(metadata, metadata.computeDeltaFrom(ClusterMetadata.EMPTY));
@@ -105,13 +108,15 @@ public final class MetadataSubscription {
     public CompletableFuture<ClusterMetadata> waitUntil(Predicate<ClusterMetadata> condition) {
         CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
         Runnable waiter = () -> completeIfSatisfied(result, condition);
-        waiters.add(waiter);
-        result.whenComplete((ignored, failure) -> waiters.remove(waiter));
-        executor.execute(waiter);
+        loop.execute(() -> {
+            waiters.add(waiter);
+            result.whenCompleteAsync((_, _) -> waiters.remove(waiter), loop);
+            waiter.run();
+        });
         return result;
     }
 
-    /** Polls the configured controllers and those that the metadata or a controller lists. Runs on the executor. */
+    /** Polls the configured controllers and those that the metadata or a controller lists. Runs on the event loop. */
     public void pollControllers() {
         Map<String, NodeAddress> byName = new TreeMap<>();
         reportedVoters.values().stream().flatMap(List::stream).forEach(voter -> byName.put(voter.name(), voter));
@@ -133,9 +138,8 @@ public final class MetadataSubscription {
         }
         MetadataPoll poll =
                 new MetadataPoll(witnessStore.getWitness(), metadata.getVersion(), leaderRequests.getLeaderTerm());
-        transport
-                .request(controller, Lane.CONTROL, MessageTypes.POLL_METADATA, poll.encode(), POLL_TIMEOUT)
-                .thenAcceptAsync(response -> handleResponse(controller, response), executor)
+        network.request(controller, MessageTypes.POLL_METADATA, poll.encode(), POLL_TIMEOUT)
+                .thenAcceptAsync(response -> handleResponse(controller, response), loop)
                 .whenCompleteAsync(
                         (ignored, failure) -> {
                             if (failure == null) {
@@ -144,14 +148,14 @@ public final class MetadataSubscription {
                                 retryPoll(controller, failureCount + 1, StoreException.from(failure));
                             }
                         },
-                        executor);
+                        loop);
     }
 
     private void retryPoll(NodeAddress controller, long failureCount, StoreException failure) {
         reportedVoters.remove(controller);
         boolean unreachable = failure.getStatus() == 503;
-        if ((!unreachable || metadata.getVersion() == 0) && System.nanoTime() - nextWarningNanos >= 0) {
-            nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
+        if ((!unreachable || metadata.getVersion() == 0) && ports.getMonotonicMillis() >= nextWarningMillis) {
+            nextWarningMillis = ports.getMonotonicMillis() + WARNING_INTERVAL_MILLIS;
             LOG.warn("no metadata from controller [{}]: {}", controller, failure.getReason());
         }
         long delayMillis = REFUSAL_DELAY_MILLIS;
@@ -161,7 +165,7 @@ public final class MetadataSubscription {
             unreachableControllers.add(controller);
             delayMillis = SLOW_RETRY_DELAY_MILLIS;
         }
-        executor.schedule(() -> sendPoll(controller, failureCount), delayMillis, TimeUnit.MILLISECONDS);
+        loop.schedule(delayMillis, () -> sendPoll(controller, failureCount));
     }
 
     private void handleResponse(NodeAddress controller, WireReader response) {
@@ -227,7 +231,7 @@ public final class MetadataSubscription {
             throw new IllegalStateException("refusing " + newest + ": this node has seen " + seen);
         }
         witnessStore.recordWitness(newest);
-        transport.setClusterUuid(newest.clusterUuid());
+        network.setClusterUuid(newest.clusterUuid());
         if (metadata.getVersion() == 0
                 || controllers.size() == 1
                 || deltas.stream().anyMatch(delta -> !delta.changedIndices().isEmpty())) {
@@ -238,7 +242,7 @@ public final class MetadataSubscription {
     private void publishMetadata(ClusterMetadata updated, MetadataDelta delta) {
         metadata = updated;
         // A power loss closes no socket, and an idle connection sends nothing.
-        delta.changedNodes().forEach(node -> transport.probeConnections(node.getAddress()));
+        delta.changedNodes().forEach(node -> network.probeConnections(node.getAddress()));
         if (!delta.changedNodes().isEmpty() || !delta.deletedNodes().isEmpty()) {
             pollControllers();
         }
@@ -253,7 +257,7 @@ public final class MetadataSubscription {
 
     private void completeIfSatisfied(CompletableFuture<ClusterMetadata> result, Predicate<ClusterMetadata> condition) {
         try {
-            if (condition.test(metadata)) {
+            if (!result.isDone() && condition.test(metadata)) {
                 result.complete(metadata);
             }
         } catch (RuntimeException e) {

@@ -1,7 +1,8 @@
 package io.seqstore.controller.client;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.controller.protocol.StateFile;
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,16 +12,16 @@ public final class NodeNameFile {
     private NodeNameFile() {}
 
     /** Records {@code nodeName} if the file is missing or corrupt, and otherwise throws if it holds another name. */
-    public static void verifyName(Path dataDirectory, String nodeName) throws IOException {
+    public static void verifyName(Disk disk, Path dataDirectory, String nodeName) throws IOException {
         Path path = dataDirectory.resolve("node.name");
         try {
-            String recordedName = StateFile.readFile(path).readString();
+            String recordedName = FileFormat.CLUSTER_STATE.readFile(disk, path).readString();
             if (!recordedName.equals(nodeName)) {
                 throw new IOException("node.name [" + nodeName + "] does not match path.data [" + dataDirectory
                         + "], which belongs to node [" + recordedName + "]");
             }
         } catch (NoSuchFileException | CorruptDataException e) {
-            StateFile.writeFile(path, writer -> writer.writeString(nodeName));
+            FileFormat.CLUSTER_STATE.writeFile(disk, path, writer -> writer.writeString(nodeName));
         }
     }
 }

@@ -1,17 +1,14 @@
 package io.seqstore.controller.client;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.state.Command;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -28,32 +25,34 @@ public final class ShardRequestBatcher {
     private record Key(ShardId shardId, Class<?> commandType) {}
 
     private final Function<List<Command>, CompletableFuture<?>> sender;
-    private final ScheduledExecutorService executor;
-    private final Map<Key, Command> unsentCommands = new ConcurrentHashMap<>();
-    private final AtomicBoolean sendScheduled = new AtomicBoolean();
+    private final EventLoop loop;
+    private final Map<Key, Command> unsentCommands = new LinkedHashMap<>();
     private final Set<Key> keysInFlight = new HashSet<>();
     private int inFlightBatchCount;
+    private boolean sendScheduled;
 
-    public ShardRequestBatcher(
-            Function<List<Command>, CompletableFuture<?>> sender, ScheduledExecutorService executor) {
+    public ShardRequestBatcher(Function<List<Command>, CompletableFuture<?>> sender, EventLoop loop) {
         this.sender = sender;
-        this.executor = executor;
+        this.loop = loop;
     }
 
     /** Any thread may call this. */
     public void submitCommand(ShardId shardId, Command command) {
-        unsentCommands.put(new Key(shardId, command.getClass()), command);
-        if (sendScheduled.compareAndSet(false, true)) {
-            executor.execute(this::sendBatch);
-        }
+        loop.execute(() -> {
+            unsentCommands.put(new Key(shardId, command.getClass()), command);
+            if (!sendScheduled) {
+                sendScheduled = true;
+                loop.execute(this::sendBatch);
+            }
+        });
     }
 
     private void sendBatch() {
-        sendScheduled.set(false);
+        sendScheduled = false;
         if (inFlightBatchCount == MAX_BATCHES_IN_FLIGHT) {
             return;
         }
-        Map<Key, Command> batch = new HashMap<>();
+        Map<Key, Command> batch = new LinkedHashMap<>();
         for (Key key : List.copyOf(unsentCommands.keySet())) {
             if (batch.size() < MAX_BATCH_SIZE && keysInFlight.add(key)) {
                 batch.put(key, unsentCommands.remove(key));
@@ -61,15 +60,17 @@ public final class ShardRequestBatcher {
         }
         if (!batch.isEmpty()) {
             inFlightBatchCount++;
-            sender.apply(List.copyOf(batch.values())).whenComplete((response, failure) -> {
-                if (failure != null) {
-                    batch.forEach(unsentCommands::putIfAbsent);
-                }
-                executor.schedule(
-                        () -> finishBatch(batch.keySet()),
-                        failure == null ? 0 : RETRY_DELAY_MILLIS,
-                        TimeUnit.MILLISECONDS);
-            });
+            sender.apply(List.copyOf(batch.values()))
+                    .whenCompleteAsync(
+                            (response, failure) -> {
+                                if (failure == null) {
+                                    finishBatch(batch.keySet());
+                                } else {
+                                    batch.forEach(unsentCommands::putIfAbsent);
+                                    loop.schedule(RETRY_DELAY_MILLIS, () -> finishBatch(batch.keySet()));
+                                }
+                            },
+                            loop);
         }
     }
 

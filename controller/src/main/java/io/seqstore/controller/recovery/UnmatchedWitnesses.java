@@ -1,7 +1,7 @@
 package io.seqstore.controller.recovery;
 
 import io.seqstore.controller.protocol.ClusterWitness;
-import io.seqstore.controller.raft.AppliedState;
+import io.seqstore.controller.state.AppliedState;
 import java.util.Map;
 import java.util.TreeMap;
 

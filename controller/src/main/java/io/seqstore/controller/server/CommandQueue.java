@@ -1,11 +1,10 @@
 package io.seqstore.controller.server;
 
-import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.controller.allocation.PlacementRule;
-import io.seqstore.controller.raft.AppliedState;
+import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.raft.Raft;
+import io.seqstore.controller.state.AppliedState;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
 import io.seqstore.controller.state.ControllerState;
@@ -15,78 +14,90 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
-/** Keeps one Raft entry in flight, and gathers all commands that arrive meanwhile into the next. Not thread-safe. */
-public final class CommandQueue {
+/**
+ * Plans and commits one log entry at a time, and gathers all commands that arrive meanwhile into the next. Every plan
+ * therefore starts from committed state. Confined to its event loop.
+ */
+final class CommandQueue {
     private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
     private record Submission(List<Command> commands, int byteCount, CompletableFuture<WireWriter> response) {}
 
+    private final String nodeName;
     private final Raft raft;
-    private final Executor executor;
+    private final EventLoop loop;
+    private final Planner planner;
+    private final LongSupplier wallClock;
     private final Queue<Submission> queue = new ArrayDeque<>();
-    private final Planner planner = new Planner(PlacementRule.DEFAULT);
     private ControllerState state = ControllerState.EMPTY;
     private long nextDeadlineMillis = Long.MAX_VALUE;
     private long leaderTerm;
     private long queuedBytes;
     private boolean appending;
 
-    public CommandQueue(Raft raft, Executor executor) {
+    CommandQueue(String nodeName, Raft raft, EventLoop loop, Planner planner, LongSupplier wallClock) {
+        this.nodeName = nodeName;
         this.raft = raft;
-        this.executor = executor;
+        this.loop = loop;
+        this.planner = planner;
+        this.wallClock = wallClock;
     }
 
-    public void followState(AppliedState applied) {
-        state = applied.state();
-        planner.followState(state, applied.change());
-        nextDeadlineMillis = planner.computeNextDeadlineMillis(state);
+    void followState(AppliedState applied) {
+        if (applied.state().getChecksum() != state.getChecksum()) {
+            state = applied.state();
+            planner.followState(state, applied.change());
+            nextDeadlineMillis = planner.computeNextDeadlineMillis(state);
+        }
     }
 
-    public void setLeaderTerm(long term) {
+    /** Raft refuses the entries of any other term. */
+    void setLeaderTerm(long term) {
         leaderTerm = term;
     }
 
-    public boolean isPlanDue(long nowMillis) {
+    /** Returns whether a timeout has passed, or the clock has moved back. */
+    boolean isPlanDue() {
+        long nowMillis = wallClock.getAsLong();
         return nowMillis >= nextDeadlineMillis || nowMillis < state.getTimeMillis();
     }
 
-    /** Completes on the executor, with the resulting metadata version and the {@link CommandResult}s. */
-    public CompletableFuture<WireWriter> submitCommands(List<Command> commands) {
-        WireWriter encoded = new WireWriter();
-        commands.forEach(command -> command.writeTo(encoded));
-        if (encoded.getLength() > MAX_BATCH_BYTES) {
+    /** Completes on the event loop, with the resulting metadata version and the {@link CommandResult}s. */
+    CompletableFuture<WireWriter> submitCommands(List<Command> commands) {
+        int byteCount =
+                new WireWriter().writeCollection(commands, Command::writeTo).getLength();
+        if (byteCount > MAX_BATCH_BYTES) {
             return CompletableFuture.failedFuture(StoreException.ofIllegalArgument(
-                    "a metadata change of " + encoded.getLength() + " bytes exceeds the limit of " + MAX_BATCH_BYTES));
-        } else if (queuedBytes + encoded.getLength() > MAX_QUEUED_BYTES) {
+                    "a metadata change of " + byteCount + " bytes exceeds the limit of " + MAX_BATCH_BYTES));
+        } else if (queuedBytes + byteCount > MAX_QUEUED_BYTES) {
             return CompletableFuture.failedFuture(
                     StoreException.ofOverload("the controller has queuedBytes=" + queuedBytes));
         }
-        Submission submission = new Submission(commands, encoded.getLength(), new CompletableFuture<>());
+        Submission submission = new Submission(commands, byteCount, new CompletableFuture<>());
         queue.add(submission);
-        queuedBytes += encoded.getLength();
+        queuedBytes += byteCount;
         if (!appending) {
             appending = true;
-            executor.execute(this::appendBatch);
+            loop.execute(this::appendBatch);
         }
         return submission.response;
     }
 
     private void appendBatch() {
         List<Submission> batch = new ArrayList<>();
+        List<Command> commands = new ArrayList<>();
         int batchBytes = 0;
         while (!queue.isEmpty() && batchBytes + queue.element().byteCount <= MAX_BATCH_BYTES) {
             batch.add(queue.remove());
+            commands.addAll(batch.getLast().commands);
             batchBytes += batch.getLast().byteCount;
         }
         queuedBytes -= batchBytes;
-        CompletableFuture.completedFuture(batch.stream()
-                        .flatMap(submission -> submission.commands.stream())
-                        .toList())
-                .thenCompose(
-                        commands -> commitPlan(planner.planChange(state, FaultPoints.getWallClockMillis(), commands)))
+        CompletableFuture.completedFuture(commands)
+                .thenCompose(this::commitCommands)
                 .whenCompleteAsync(
                         (results, failure) -> {
                             if (failure == null) {
@@ -99,26 +110,47 @@ public final class CommandQueue {
                                 appendBatch();
                             }
                         },
-                        executor);
+                        loop);
     }
 
-    private CompletableFuture<List<CommandResult>> commitPlan(Planner.Plan plan) {
-        // No other entry with a payload is in flight in this term, so the change applies to the state it was planned
-        // on.
+    private CompletableFuture<List<CommandResult>> commitCommands(List<Command> commands) {
+        if (leaderTerm == 0) {
+            throw Raft.createUnavailableError(nodeName, "it is not the leader");
+        }
+        Planner.Plan plan = planChange(commands);
         return raft.appendEntry(
                         leaderTerm, plan.change().writeTo(new WireWriter()).toByteArray())
-                .thenApply(_ -> plan.results());
+                .thenApplyAsync(
+                        _ -> {
+                            if (state.getChecksum() != plan.change().checksum()) {
+                                throw Raft.createUnavailableError(
+                                        nodeName, "another entry was committed before the planned one");
+                            }
+                            return plan.results();
+                        },
+                        loop);
+    }
+
+    private Planner.Plan planChange(List<Command> commands) {
+        try {
+            return planner.planChange(state, wallClock.getAsLong(), commands);
+        } catch (RuntimeException e) {
+            // Nobody waits for the result of the leader's own commands, so only the log can show this.
+            loop.execute(() -> {
+                throw e;
+            });
+            throw e;
+        }
     }
 
     private void completeSubmissions(List<Submission> batch, List<CommandResult> results) {
-        long version = state.getMetadata().getVersion();
         int offset = 0;
         for (Submission submission : batch) {
+            int endOffset = offset + submission.commands.size();
             submission.response.complete(new WireWriter()
-                    .writeVarLong(version)
-                    .writeCollection(
-                            results.subList(offset, offset + submission.commands.size()), CommandResult::writeTo));
-            offset += submission.commands.size();
+                    .writeVarLong(state.getMetadata().getVersion())
+                    .writeCollection(results.subList(offset, endOffset), CommandResult::writeTo));
+            offset = endOffset;
         }
     }
 }

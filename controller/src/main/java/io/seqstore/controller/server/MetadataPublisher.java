@@ -6,15 +6,14 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MetadataPoll;
-import io.seqstore.controller.raft.AppliedState;
-import io.seqstore.transport.InboundMessage;
+import io.seqstore.controller.state.AppliedState;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,21 +24,21 @@ public final class MetadataPublisher {
     private static final int MAX_HISTORY_BYTES = 8 << 20;
     private static final int MAX_HISTORY_VERSIONS = 4_096;
 
-    private record OpenPoll(MetadataPoll poll, InboundMessage message, long expiryNanos) {}
+    private record OpenPoll(MetadataPoll poll, CompletableFuture<WireWriter> response, long expiryMillis) {}
 
-    private final Map<String, OpenPoll> pollsByNode = new HashMap<>();
+    private final Map<NodeAddress, OpenPoll> pollsByNode = new LinkedHashMap<>();
     private final NavigableMap<Long, byte[]> deltasByBaseVersion = new TreeMap<>();
     private AppliedState state = AppliedState.INITIAL;
     private byte @Nullable [] snapshot;
     private long historyBytes;
     private long leaderTerm;
 
-    public void handlePoll(MetadataPoll poll, InboundMessage message) {
-        var open = new OpenPoll(
-                poll, message, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MetadataPoll.EXPIRY_MILLIS));
+    public CompletableFuture<WireWriter> handlePoll(NodeAddress sender, MetadataPoll poll, long nowMillis) {
+        var open = new OpenPoll(poll, new CompletableFuture<>(), nowMillis + MetadataPoll.EXPIRY_MILLIS);
         if (!answerPoll(open)) {
-            pollsByNode.put(message.getSender() + "@" + message.getSenderEndpoint(), open);
+            pollsByNode.put(sender, open);
         }
+        return open.response;
     }
 
     /** {@code term} is 0 unless this controller is the leader. */
@@ -72,12 +71,11 @@ public final class MetadataPublisher {
         }
     }
 
-    public void expirePolls(List<NodeAddress> voters) {
-        long nowNanos = System.nanoTime();
+    public void expirePolls(List<NodeAddress> voters, long nowMillis) {
         pollsByNode.values().removeIf(open -> {
-            boolean expired = nowNanos - open.expiryNanos >= 0;
+            boolean expired = nowMillis >= open.expiryMillis;
             if (expired) {
-                open.message.respond(ControllerMembership.writeVoters(new WireWriter().writeVarLong(0), voters));
+                open.response.complete(ControllerMembership.writeVoters(new WireWriter().writeVarLong(0), voters));
             }
             return expired;
         });
@@ -97,7 +95,7 @@ public final class MetadataPublisher {
                 .writeTo(response.writeVarLong(leaderTerm))
                 .writeLong(state.metadata().getChecksum())
                 .writeCollection(deltas, (delta, output) -> output.writeRawBytes(delta, 0, delta.length));
-        open.message.respond(response);
+        open.response.complete(response);
         return true;
     }
 

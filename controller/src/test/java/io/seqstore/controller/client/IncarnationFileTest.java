@@ -2,23 +2,25 @@ package io.seqstore.controller.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.controller.protocol.StateFile;
+import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class IncarnationFileTest {
     @Test
-    void canBeOverwrittenWithoutANewFile(@TempDir Path directory) throws IOException {
-        new IncarnationFile(directory).recordIncarnation(3);
-        assertThat(new IncarnationFile(directory).getIncarnation()).isEqualTo(3);
-        Path path = directory.resolve("node.incarnation");
-        Path hardLink = Files.createLink(directory.resolve("link"), path);
+    void canBeOverwrittenWithoutANewFile() throws IOException {
+        MemoryDisk disk = new MemoryDisk();
+        Path directory = Path.of("/");
+        new IncarnationFile(disk, directory).recordIncarnation(3);
+        assertThat(new IncarnationFile(disk, directory).getIncarnation()).isEqualTo(3);
 
-        StateFile.overwriteFile(path, writer -> writer.writeLong(4));
-        assertThat(new IncarnationFile(directory).getIncarnation()).isEqualTo(4);
-        assertThat(Files.isSameFile(path, hardLink)).isTrue();
+        disk.setFaultHook((operation, path) -> {
+            if (operation.equals("create")) {
+                throw new IOException("no space for " + path);
+            }
+        });
+        new IncarnationFile(disk, directory).recordIncarnation(4);
+        assertThat(new IncarnationFile(disk, directory).getIncarnation()).isEqualTo(4);
     }
 }

@@ -1,36 +1,37 @@
 package io.seqstore.controller.client;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.InSyncRequest;
-import io.seqstore.controller.protocol.ControlThreads;
+import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.state.Command;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ShardRequestBatcherTest {
     private record SentBatch(List<Command> commands, CompletableFuture<String> response) {}
 
-    private final BlockingQueue<SentBatch> sentBatches = new LinkedBlockingQueue<>();
-    private final ScheduledExecutorService executor = ControlThreads.createExecutor("batcher-test");
-    private final ShardRequestBatcher batcher = new ShardRequestBatcher(this::recordBatch, executor);
+    private final Queue<SentBatch> sentBatches = new ArrayDeque<>();
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final ShardRequestBatcher batcher = new ShardRequestBatcher(this::recordBatch, new EventLoop() {
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
 
-    @AfterEach
-    void stopExecutor() {
-        executor.shutdownNow();
-    }
+        @Override
+        public void schedule(long delayMillis, Runnable task) {
+            tasks.add(task);
+        }
+    });
 
     @Test
-    void requestOfAnotherShardDoesNotWaitForACommit() throws Exception {
+    void requestOfAnotherShardDoesNotWaitForACommit() {
         Command first = submitRequest(0, 1);
         assertThat(takeBatch().commands).containsExactly(first);
         Command second = submitRequest(1, 1);
@@ -38,7 +39,7 @@ class ShardRequestBatcherTest {
     }
 
     @Test
-    void newestRequestOfAShardFollowsTheOneInFlightAndIsRepeatedUntilCommitted() throws Exception {
+    void newestRequestOfAShardFollowsTheOneInFlightAndIsRepeatedUntilCommitted() {
         submitRequest(0, 1);
         SentBatch inFlight = takeBatch();
         submitRequest(0, 2);
@@ -57,7 +58,7 @@ class ShardRequestBatcherTest {
     }
 
     @Test
-    void gathersRequestsWhileTheLimitOfBatchesIsInFlight() throws Exception {
+    void gathersRequestsWhileTheLimitOfBatchesIsInFlight() {
         submitRequest(0, 1);
         SentBatch first = takeBatch();
         for (int shardNumber = 1; shardNumber < ShardRequestBatcher.MAX_BATCHES_IN_FLIGHT; shardNumber++) {
@@ -65,7 +66,8 @@ class ShardRequestBatcherTest {
             takeBatch();
         }
         List<Command> waiting = List.of(submitRequest(100, 1), submitRequest(101, 1));
-        assertThat(executor.submit(sentBatches::size).get()).isZero();
+        runTasks();
+        assertThat(sentBatches).isEmpty();
 
         first.response.complete("committed");
         assertThat(takeBatch().commands).containsExactlyInAnyOrderElementsOf(waiting);
@@ -84,7 +86,14 @@ class ShardRequestBatcherTest {
         return batch.response;
     }
 
-    private SentBatch takeBatch() throws InterruptedException {
-        return requireNonNull(sentBatches.poll(30, TimeUnit.SECONDS), "no batch was sent within 30 s");
+    private SentBatch takeBatch() {
+        runTasks();
+        return sentBatches.remove();
+    }
+
+    private void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
     }
 }

@@ -1,11 +1,8 @@
-package io.seqstore.controller.raft;
+package io.seqstore.controller.state;
 
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.controller.protocol.ClusterWitness;
-import io.seqstore.controller.state.ControllerState;
-import io.seqstore.controller.state.StateChange;
-import io.seqstore.controller.state.VersionHistory;
 import org.jspecify.annotations.Nullable;
 
 /**

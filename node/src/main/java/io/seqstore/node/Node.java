@@ -11,6 +11,7 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.ControllerServer;
 import io.seqstore.controller.ControllerSettings;
+import io.seqstore.migration.ControllerMigration;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.NodeMetrics;
 import io.seqstore.node.indexing.IndexingService;
@@ -77,6 +78,7 @@ public final class Node implements AutoCloseable {
         transport = Transport.start(settings, tls);
         resources.push(transport);
         if (settings.get(NodeSettings.NODE_ROLES).contains("controller")) {
+            ControllerMigration.migrateDirectory(settings, transport.getLocalAddress());
             ControllerServer server = ControllerServer.start(settings, transport);
             resources.push(server);
             stopOnFailure(server.getStartup());

@@ -91,7 +91,7 @@ public final class Node implements AutoCloseable {
         Peers peers = new Peers(getName(), transport, controller::getMetadata);
         shards = new ShardRuntime(settings, peers, controller);
         resources.push(shards);
-        IndexingService indexingService = new IndexingService(settings, peers);
+        IndexingService indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);

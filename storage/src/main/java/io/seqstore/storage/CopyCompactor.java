@@ -166,14 +166,11 @@ final class CopyCompactor {
         }
         Manifest input = writer.flushAndSeal();
         long limitSeqNo;
-        byte[] derivedSummary;
         synchronized (leases) {
             limitSeqNo = Math.min(getLimitSeqNo(), input.state().globalCheckpoint());
-            derivedSummary =
-                    derivedData == null ? input.files().derivedSummary() : derivedData.encodeSummary(limitSeqNo);
         }
-        Compaction compaction = new Compaction(
-                input.files(), limitSeqNo, expiredTombstoneSeqNo, derivedSummary, this::checkNotCancelled);
+        Compaction compaction =
+                new Compaction(input.files(), limitSeqNo, expiredTombstoneSeqNo, this::checkNotCancelled);
         if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis)) {
             return;
         }

@@ -47,9 +47,9 @@ public interface History {
      */
     HistoryLease acquireLease(long seqNo);
 
-    /** Attaches the data that compaction and the scrub consult; null detaches it. */
+    /** Attaches the data that the scrub consults; null detaches it. */
     void setDerivedData(@Nullable DerivedData derivedData);
 
-    /** Returns {@link DerivedData#encodeSummary} for {@link #getCompactedSeqNo}, or no bytes. A file copy includes it. */
+    /** Returns the dynamic fields that release 0.1.0 recorded for its last compaction, or no bytes. */
     byte[] getDerivedSummary();
 }

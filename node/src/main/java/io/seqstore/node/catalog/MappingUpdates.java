@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
-/** Checks a mapping update against the dynamic fields, which are in the shards and not in the cluster metadata. */
+/** Checks a mapping update against the dynamic fields of its index. */
 public final class MappingUpdates {
     private MappingUpdates() {}
 

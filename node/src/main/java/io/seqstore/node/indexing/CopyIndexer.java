@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.node.indexing.IndexingPool.Priority;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.search.index.ExportedSegments;
+import io.seqstore.search.index.FieldScanner;
 import io.seqstore.search.index.IndexMerger;
 import io.seqstore.search.index.IndexedRange;
 import io.seqstore.search.index.MergedSegment;
@@ -12,6 +13,7 @@ import io.seqstore.search.index.RangeRequest;
 import io.seqstore.search.index.RemoteBuilder;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
+import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.storage.DerivedData;
 import io.seqstore.storage.History;
 import io.seqstore.storage.HistoryLease;
@@ -39,7 +41,9 @@ final class CopyIndexer implements DerivedData {
     private static final Duration SEARCH_OFFER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration FLUSH_OFFER_TIMEOUT = Duration.ofSeconds(4);
 
+    private final Path directory;
     private final IndexLifecycle lifecycle;
+    private final FieldScanner scanner;
     private final HistorySource source;
     private final History history;
     private final IndexingSettings settings;
@@ -62,7 +66,9 @@ final class CopyIndexer implements DerivedData {
         this.source = source;
         this.settings = settings;
         this.pool = pool;
+        this.directory = directory;
         history = source.history();
+        scanner = new FieldScanner(source);
         lifecycle = new IndexLifecycle(directory, source);
     }
 
@@ -180,9 +186,20 @@ final class CopyIndexer implements DerivedData {
         }
     }
 
-    @Override
-    public byte[] encodeSummary(long seqNo) {
-        return lifecycle.encodeReleasedFields(seqNo);
+    /** Returns the proposals of the stable operations that are not indexed. Blocks. */
+    List<FieldProposal> scanFields() {
+        OpenIndex current = lifecycle.findOpenIndex();
+        return scanner.scanOperations(
+                current == null ? -1 : current.index().getIndexedSeqNo(), history.getStableCheckpoint());
+    }
+
+    /** Returns the fields that release 0.1.0 gave to the operations up to at least {@code seqNo}. Blocks. */
+    List<FieldProposal> readRecordedFields(long seqNo) {
+        if (history.getStableCheckpoint() < seqNo) {
+            throw StoreException.ofUnavailableShard("this copy has no stable operations up to seqNo=" + seqNo);
+        }
+        return scanner.readRecordedFields(
+                directory, history.getDerivedSummary(), history.getCompactedSeqNo(), history.getStableCheckpoint());
     }
 
     @Override
@@ -297,7 +314,9 @@ final class CopyIndexer implements DerivedData {
             sharing.merges.restartTimeout();
         }
         SegmentOffer<MergedSegment> offer = sharing.merges.peekOffer();
-        if (offer != null
+        if (merger.needsReindexing()) {
+            tasks.submitTask(CopyTasks.Kind.MERGE, pool.getExecutor(Priority.MERGE), merger::reindexSegment);
+        } else if (offer != null
                 && indexedSeqNo >= Math.max(offer.description().minimumSeqNo(), current.minimumVisibleSeqNo())) {
             tasks.submitTask(
                     CopyTasks.Kind.MERGE,

@@ -1,16 +1,15 @@
 package io.seqstore.node.indexing;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.common.metadata.MappingVersion;
-import io.seqstore.common.wire.WireReader;
+import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.fields.FieldTypeService;
 import io.seqstore.search.index.OperationSource;
 import io.seqstore.search.index.RangeRequest;
-import io.seqstore.search.mapping.DynamicField;
-import io.seqstore.search.mapping.IndexingRules;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.storage.History;
 import io.seqstore.storage.StoredOperation;
@@ -26,23 +25,10 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Presents a copy's stable history and the current metadata of its index to the search module. */
-record HistorySource(History history, Supplier<IndexMetadata> metadata) implements OperationSource {
+record HistorySource(History history, long indexId, Supplier<ClusterMetadata> metadata, FieldTypeService fieldTypes)
+        implements OperationSource {
     private static final int READ_BYTES = 256 << 10;
     private static final int MAX_CHECKPOINT_DELAY_MILLIS = 200;
-    private static final int MAX_CACHED_MAPPING_CHARACTERS = 8 << 20;
-
-    /** Keyed by JSON, so that the indices of one template share one parsed mapping. */
-    private static final LoadingCache<String, Mapping> MAPPINGS = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_MAPPING_CHARACTERS)
-            .weigher((String json, Mapping _) -> json.length())
-            .executor(Runnable::run)
-            .build(Mapping::parse);
-
-    private static final LoadingCache<byte[], List<DynamicField>> SUMMARIES = Caffeine.newBuilder()
-            .weakKeys()
-            .softValues()
-            .executor(Runnable::run)
-            .build(summary -> DynamicField.readList(new WireReader(summary)));
 
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
@@ -103,36 +89,28 @@ record HistorySource(History history, Supplier<IndexMetadata> metadata) implemen
 
     /** Throws a status 503 error if a batch arrived before the metadata with its mapping version. */
     @Override
-    public IndexingRules getRules(long mappingVersion) {
-        IndexMetadata index = metadata.get();
+    public Mapping getMapping(long mappingVersion) {
+        IndexMetadata index = metadata.get().getIndex(indexId);
         if (mappingVersion > index.getMappingVersion()) {
             throw StoreException.ofUnavailableShard(
                     "mappingVersion=" + mappingVersion + " of index [" + index.name() + "] has not reached this node");
         }
-        MappingVersion version = index.mappings().get((int) mappingVersion);
-        return new IndexingRules(MAPPINGS.get(version.mappingJson()), version.fieldLimit(), index.getShardCount() == 1);
+        return FieldCatalogs.getMapping(index, (int) mappingVersion);
     }
 
     @Override
-    public int getLowestFieldLimit() {
-        return metadata.get().mappings().stream()
-                .mapToInt(MappingVersion::fieldLimit)
-                .min()
-                .orElseThrow();
+    public FieldCatalog getCatalog() {
+        ClusterMetadata current = metadata.get();
+        return FieldCatalogs.getCatalog(current, current.getIndex(indexId));
     }
 
     @Override
-    public Mapping getLatestMapping() {
-        return MAPPINGS.get(metadata.get().getMappingJson());
+    public boolean canDecideFields() {
+        return fieldTypes.canDecideFields(indexId);
     }
 
     @Override
-    public List<DynamicField> getRecordedFields() {
-        byte[] summary = history.getDerivedSummary();
-        return summary.length > 0
-                ? SUMMARIES.get(summary)
-                : getRules(0).mapping().getRestoredFields().stream()
-                        .map(field -> new DynamicField(field, -1))
-                        .toList();
+    public void decideFields(List<FieldProposal> proposals) {
+        fieldTypes.decideFields(indexId, proposals);
     }
 }

@@ -1,14 +1,11 @@
 package io.seqstore.node.indexing;
 
 import io.seqstore.common.StoreException;
-import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.ShardIndex;
-import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.storage.HistoryLease;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +27,6 @@ final class IndexLifecycle {
 
     /** Keeps every operation above the last commit, so that a restart finds the deletions that it must repeat. */
     private HistoryLease lease;
-
-    /** Includes the dynamic fields of all operations up to the lease. */
-    private volatile List<DynamicField> releasedFields = List.of();
 
     private volatile @Nullable OpenIndex opened;
     private long retryNanos = System.nanoTime();
@@ -66,6 +60,8 @@ final class IndexLifecycle {
 
     /** Reads the last commit. The caller passes the result to {@link #installIndex}. */
     OpenIndex loadIndex(IndexingPool pool, long bufferBytes) throws IOException {
+        // Opening replaces the files in which release 0.1.0 recorded the shard's fields.
+        source.fieldTypes().requireUpgradedFields(source.indexId());
         // A closed predecessor's opening, which deletes files, must not overlap with this one.
         synchronized (pool.getDirectoryLock(directory)) {
             IndexResources resources = new IndexResources(bufferBytes, pool.getExecutor(IndexingPool.Priority.REFRESH));
@@ -101,11 +97,6 @@ final class IndexLifecycle {
         return true;
     }
 
-    byte[] encodeReleasedFields(long seqNo) {
-        return DynamicField.writeList(DynamicField.selectUpTo(releasedFields, seqNo), new WireWriter())
-                .toByteArray();
-    }
-
     /** Releases the history and refuses later openings. The caller then calls {@link #closeIndex}. */
     synchronized void stop() {
         stopped = true;
@@ -137,7 +128,6 @@ final class IndexLifecycle {
     /** Lets compaction proceed to the last commit. A commit that ends after its index was closed releases nothing. */
     private void releaseHistory(ShardIndex index) {
         if (!stopped && opened != null && index.equals(opened.index())) {
-            releasedFields = index.getDynamicFields();
             lease.advanceTo(index.getCommittedSeqNo());
         }
     }

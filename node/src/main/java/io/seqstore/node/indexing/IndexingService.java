@@ -5,16 +5,21 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.controller.ControllerClient;
+import io.seqstore.node.fields.FieldTypeService;
 import io.seqstore.node.shard.DerivedIndices;
+import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.mapping.FieldProposal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +41,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final SegmentExchange exchange;
     private final RangeDelegation delegation;
     private final IndexingPool pool;
+    private final FieldTypeService fieldTypes;
     private final CatchUpDetector catchUpDetector;
     private final Map<ShardId, CopyIndexer> indexers = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -43,7 +49,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final AtomicLong ticksSinceActivity = new AtomicLong();
     private final BacklogController backlogController = new BacklogController();
 
-    public IndexingService(Settings nodeSettings, Peers peers) {
+    public IndexingService(Settings nodeSettings, Peers peers, ControllerClient controller, LocalCopies copies) {
         this.peers = peers;
         settings = IndexingSettings.from(nodeSettings);
         catchUpDetector = new CatchUpDetector(peers.getLocalNodeName());
@@ -54,6 +60,18 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
                 offer -> handleOffer(offer, CopySharing::addRangeOffer),
                 offer -> handleOffer(offer, CopySharing::addMergeOffer));
         delegation = new RangeDelegation(peers, pool, exchange, settings.threadCount(), this::getIndexer);
+        fieldTypes = new FieldTypeService(peers, controller, new FieldTypeService.LocalScanner() {
+            @Override
+            public List<FieldProposal> scanFields(ShardId shardId) {
+                return getIndexer(shardId).scanFields();
+            }
+
+            @Override
+            public List<FieldProposal> readRecordedFields(ShardId shardId) {
+                return getIndexer(shardId)
+                        .readRecordedFields(copies.passReadBarrier(shardId).join());
+            }
+        });
         peers.getTransport()
                 .registerHandler(MessageTypes.OFFER_REQUEST, message -> handleOfferRequest(message.getPayload()));
         PeriodicTasks.scheduleTask(timer, Duration.ofMillis(TICK_MILLIS), this::handleTick);
@@ -65,6 +83,10 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
      */
     public CompletableFuture<SearchView> acquireView(ShardId shardId, long minimumSeqNo) {
         return callIndexer(shardId, indexer -> indexer.acquireView(minimumSeqNo));
+    }
+
+    public FieldTypeService getFieldTypes() {
+        return fieldTypes;
     }
 
     @Override
@@ -93,9 +115,8 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         ticksSinceActivity.lazySet(0);
         closeIndexer(copy.shardId());
         Path directory = copy.store().getDirectory().resolve("search").resolve(Long.toHexString(copy.historyId()));
-        HistorySource source = new HistorySource(
-                copy.history(),
-                () -> peers.getMetadata().getIndex(copy.shardId().indexId()));
+        HistorySource source =
+                new HistorySource(copy.history(), copy.shardId().indexId(), peers::getMetadata, fieldTypes);
         CopySharing sharing = new CopySharing(copy.shardId(), peers, exchange, delegation, settings.shareSegments());
         sharing.updateRole(copy.history().getStableCheckpoint());
         CopyIndexer indexer = new CopyIndexer(directory, source, settings, pool, sharing);
@@ -122,6 +143,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     public void close() {
         timer.shutdownNow();
         indexers.keySet().forEach(this::closeIndexer);
+        fieldTypes.close();
         exchange.close();
         pool.close();
     }

@@ -10,19 +10,20 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.fields.FieldTypeService;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -52,6 +53,7 @@ public final class SearchService implements AutoCloseable {
             Thread.ofPlatform().name("search-timer").daemon().factory());
     private final SearchContexts contexts;
     private final Refresher refresher;
+    private final FieldTypeService fieldTypes;
     private final Scrolls scrolls;
 
     public SearchService(Settings settings, Peers peers, LocalCopies copies, IndexingService indexing) {
@@ -79,6 +81,7 @@ public final class SearchService implements AutoCloseable {
                 views,
                 System::nanoTime,
                 (action, delayNanos) -> timer.schedule(action, delayNanos, TimeUnit.NANOSECONDS));
+        fieldTypes = indexing.getFieldTypes();
         refresher = new Refresher(peers, renewer);
         copies.addListener(new LocalCopyListener() {
             @Override
@@ -91,7 +94,7 @@ public final class SearchService implements AutoCloseable {
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
         SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
         SearchMessage.LIST_FIELDS.registerHandler(
-                peers, message -> runner.handleRequest(message, (_, _) -> new DynamicFields()));
+                peers, message -> runner.handleRequest(message, (_, _) -> new FieldCollection(peers)));
         SearchMessage.RELEASE_CONTEXT.registerHandler(
                 peers, message -> contexts.removeContext(message.getPayload().readLong()));
         PeriodicTasks.scheduleTask(timer, Duration.ofSeconds(1), this::removeExpiredState);
@@ -182,12 +185,12 @@ public final class SearchService implements AutoCloseable {
 
     /** Once this completes, a search on any copy of the shards sees every write acknowledged before the call. It never fails. */
     public CompletableFuture<Void> refreshShards(Collection<ShardId> shardIds) {
-        return refresher.invalidateViews(shardIds);
+        return CompletableFuture.allOf(refresher.invalidateViews(shardIds), fieldTypes.decideShardFields(shardIds));
     }
 
     /** As {@link #refreshShards}, and also waits until the in-sync copies have indexed those writes. Returns how many have. Blocks. */
     public RefreshCounts refreshAndIndexShards(Collection<ShardId> shardIds) throws InterruptedException {
-        refreshShards(shardIds).join();
+        refresher.invalidateViews(shardIds).join();
         try (SearchTask task = createTask()) {
             return refresher.renewViews(shardIds, task);
         }
@@ -195,20 +198,20 @@ public final class SearchService implements AutoCloseable {
 
     /** Returns the explicit and dynamic fields of each index by its name, including those of every acknowledged write. Blocks. */
     public Map<String, FieldCatalog> collectFieldCatalogs(Collection<IndexMetadata> indices) {
-        refreshShards(indices.stream()
+        refresher
+                .invalidateViews(indices.stream()
                         .flatMap(index -> index.getShardIds().stream())
                         .toList())
                 .join();
         try (SearchTask task = createTask()) {
-            DynamicFields dynamicFields = DynamicFields.collectFields(peers, indices, task);
-            Map<String, Mapping> mappingsByJson = new HashMap<>();
+            ClusterMetadata metadata =
+                    fieldTypes.waitForMetadata(new FieldCollection(peers).findMetadataVersion(indices, task));
             Map<String, FieldCatalog> catalogs = new TreeMap<>();
             for (IndexMetadata index : indices) {
                 catalogs.put(
                         index.name(),
-                        new FieldCatalog(
-                                mappingsByJson.computeIfAbsent(index.getMappingJson(), Mapping::parse),
-                                dynamicFields.getFields(index.indexId())));
+                        FieldCatalogs.getCatalog(
+                                metadata, Objects.requireNonNullElse(metadata.findIndex(index.indexId()), index)));
             }
             return catalogs;
         } catch (InterruptedException e) {

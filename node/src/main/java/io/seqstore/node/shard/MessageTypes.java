@@ -16,6 +16,10 @@ public final class MessageTypes {
     public static final int SEGMENT_CHUNK = 92;
     public static final int BUILD_RANGE = 93;
     public static final int OFFER_REQUEST = 94;
+    public static final int DECIDE_FIELDS = 95;
+    public static final int DECIDE_SHARD_FIELDS = 96;
+    public static final int SCAN_FIELDS = 97;
+    public static final int READ_RECORDED_FIELDS = 98;
     public static final int NODE_STATISTICS = 121;
     public static final int SNAPSHOT_SHARD = 140;
     public static final int RESTORE_SHARD = 141;

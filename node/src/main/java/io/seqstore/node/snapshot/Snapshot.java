@@ -49,7 +49,7 @@ public record Snapshot(
             String name, long indexId, Map<String, String> settings, String mappingJson, List<Shard> shards) {
         Index withContent(List<Shard> newShards, FieldCatalog fields) {
             String json = fields.getMapping()
-                    .toRestorableJson(fields.getDynamicFields())
+                    .toRestorableJson(fields.getDynamicFields().listVariants())
                     .toString();
             return new Index(name, indexId, settings, json, newShards);
         }

@@ -139,7 +139,10 @@ public final class IndexEndpoints {
             if (sections.contains("mappings")) {
                 FieldCatalog fields = fieldCatalogs.get(index.name());
                 ObjectNode mappings = Mapping.parse(index.getMappingJson())
-                        .toJson(fields == null ? List.of() : fields.getDynamicFields());
+                        .toJson(
+                                fields == null
+                                        ? List.of()
+                                        : fields.getDynamicFields().listVariants());
                 addMappings(request, mappings, description);
             }
             if (sections.contains("settings")) {
@@ -156,7 +159,7 @@ public final class IndexEndpoints {
                 .apply(IndexParameters.resolveIndices(catalog, request).indices())
                 .forEach((indexName, fields) -> {
                     ObjectNode mappings = Json.MAPPER.createObjectNode();
-                    for (String name : fields.getFieldNames()) {
+                    for (String name : fields.listFieldNames()) {
                         if (Wildcards.matchesAny(patterns, name)) {
                             mappings.putObject(name)
                                     .put("full_name", name)
@@ -248,7 +251,8 @@ public final class IndexEndpoints {
         Map<String, List<FieldMapping>> dynamicFields = new HashMap<>();
         fieldCatalogReader
                 .apply(IndexParameters.resolveIndices(catalog, request).indices())
-                .forEach((name, fields) -> dynamicFields.put(name, fields.getDynamicFields()));
+                .forEach((name, fields) ->
+                        dynamicFields.put(name, fields.getDynamicFields().listVariants()));
         boolean isConfirmed = changeIndices(
                 request,
                 index -> new MetadataChange.PutMapping(

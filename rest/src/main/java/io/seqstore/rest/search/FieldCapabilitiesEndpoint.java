@@ -75,7 +75,7 @@ record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
     private static Set<Capability> listCapabilities(FieldCatalog fields, List<String> patterns) {
         Set<Capability> capabilities = new LinkedHashSet<>(METADATA_FIELDS);
         capabilities.removeIf(capability -> !Wildcards.matchesAny(patterns, capability.field));
-        for (String name : fields.getFieldNames()) {
+        for (String name : fields.listFieldNames()) {
             if (!Wildcards.matchesAny(patterns, name)) {
                 continue;
             }

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.query.Column;
@@ -18,6 +20,7 @@ import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +46,10 @@ final class HitFields {
     private final QueryContext context;
     private final FieldGroup rootGroup = new FieldGroup("");
     private final Map<String, DocValueField> docValueFields = new LinkedHashMap<>();
+
+    /** The patterns that can match any of millions of paths outside the catalog. They are expanded for each hit. */
+    private final List<FetchOptions.FieldRequest> keyedRequests = new ArrayList<>();
+
     private final DocValueField ignoredField;
     private final DocumentBatch batch = new DocumentBatch();
 
@@ -52,28 +59,20 @@ final class HitFields {
         SearchView view = context.getView();
         for (FetchOptions.FieldRequest request : options.fields()) {
             view.getFieldVariants(request.pattern()).forEach(field -> validateRequest(request, field));
-            for (String name : context.expandFieldPattern(request.pattern())) {
-                resolveGroup(name)
-                        .fields
-                        .put(
-                                name,
-                                view.getFieldVariants(name).stream()
-                                        .filter(field -> isRenderable(field.getMapping()))
-                                        .map(field -> new SourceField(
-                                                field.getMapping(),
-                                                new SourceValues(field, view.getCatalog()),
-                                                ValueFormat.ofField(field, null, ZoneOffset.UTC),
-                                                ValueFormat.ofField(
-                                                        field,
-                                                        field.getKind().isDate() ? request.format() : null,
-                                                        ZoneOffset.UTC)))
-                                        .toList());
+            boolean isPattern = Wildcards.isPattern(request.pattern());
+            for (String name :
+                    isPattern ? view.getFields().expandPattern(request.pattern()) : List.of(request.pattern())) {
+                resolveGroup(name).fields.put(name, resolveSourceField(request, name));
+            }
+            if (isPattern && view.getFields().hasKeyedValues()) {
+                keyedRequests.add(request);
             }
         }
         for (FetchOptions.FieldRequest request : options.docValueFields()) {
             for (String name : context.expandFieldPattern(request.pattern())) {
                 if (name.equals(request.pattern())
-                        || view.getCatalog().getVariants(name).stream().anyMatch(FieldMapping::isAggregatable)) {
+                        || view.getFieldVariants(name).stream()
+                                .anyMatch(field -> field.getMapping().isAggregatable())) {
                     docValueFields.put(name, resolveDocValueField(name, request.format()));
                 }
                 if (docValueFields.size() > MAX_DOC_VALUE_FIELD_COUNT) {
@@ -81,6 +80,34 @@ final class HitFields {
                             + MAX_DOC_VALUE_FIELD_COUNT + "] fields");
                 }
             }
+        }
+    }
+
+    private List<SourceField> resolveSourceField(FetchOptions.FieldRequest request, String name) {
+        SearchView view = context.getView();
+        return view.getFieldVariants(name).stream()
+                .filter(field -> isRenderable(field.getMapping()))
+                .map(field -> new SourceField(
+                        field.getMapping(),
+                        new SourceValues(field, view.getCatalog()),
+                        ValueFormat.ofField(field, null, ZoneOffset.UTC),
+                        ValueFormat.ofField(field, field.getKind().isDate() ? request.format() : null, ZoneOffset.UTC)))
+                .toList();
+    }
+
+    /** Adds the requested flattened keys and untyped paths at or below {@code path} of a source. */
+    private void collectKeyedFields(JsonNode node, String path, FieldGroup group) {
+        if (node.isObject()) {
+            node.forEachEntry(
+                    (name, child) -> collectKeyedFields(child, path.isEmpty() ? name : path + "." + name, group));
+        } else if (node.isArray()) {
+            node.forEach(element -> collectKeyedFields(element, path, group));
+        } else if (!rootGroup.fields.containsKey(path)
+                && !FieldCatalog.isMetadataName(path)
+                && context.getView().getCatalog().getVariants(path).isEmpty()) {
+            keyedRequests.stream()
+                    .filter(request -> Wildcards.matches(request.pattern(), path))
+                    .forEach(request -> group.fields.computeIfAbsent(path, _ -> resolveSourceField(request, path)));
         }
     }
 
@@ -133,7 +160,12 @@ final class HitFields {
                 fields.set(entry.getKey(), readDocValues(entry.getValue(), document));
             }
         }
-        return addSourceFields(rootGroup, source, fields);
+        addSourceFields(rootGroup, source, fields);
+        FieldGroup keyedGroup = new FieldGroup("");
+        if (!keyedRequests.isEmpty()) {
+            collectKeyedFields(source, "", keyedGroup);
+        }
+        return addSourceFields(keyedGroup, source, fields);
     }
 
     /** As in Elasticsearch, each nested object has its own entry, with names relative to it. */
@@ -178,11 +210,7 @@ final class HitFields {
     private void appendSourceValue(List<SourceField> variants, JsonNode value, ArrayNode output) {
         for (SourceField variant : variants) {
             FieldKind kind = variant.mapping.kind();
-            if (value.asText().length() > variant.mapping.getIgnoreAbove()
-                    || (kind == FieldKind.LONG
-                            && value.asDouble() % 1 != 0
-                            && variants.stream()
-                                    .anyMatch(other -> other.mapping.kind().isFloatingPoint()))) {
+            if (value.asText().length() > variant.mapping.getIgnoreAbove()) {
                 continue;
             }
             try {

@@ -8,7 +8,9 @@ import io.seqstore.search.index.segment.SegmentMerge;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +21,23 @@ public final class IndexMerger {
     private final SnapshotStore store;
     private final OperationSource source;
     private final MergeSelector selector;
+    private final RangeIndexer rangeIndexer;
+    private final TypeVerifier verifier;
 
     // The last selection, with the state that it was made for.
     private @Nullable IndexSnapshot selectionSnapshot;
     private long selectionSealedSeqNo;
     private List<SegmentLeaf> selection = List.of();
 
-    IndexMerger(IndexDirectory directory, SnapshotStore store, OperationSource source, MergeSelector selector) {
+    IndexMerger(
+            IndexDirectory directory,
+            SnapshotStore store,
+            OperationSource source,
+            MergeSelector selector,
+            RangeIndexer rangeIndexer,
+            TypeVerifier verifier) {
+        this.rangeIndexer = rangeIndexer;
+        this.verifier = verifier;
         this.directory = directory;
         this.store = store;
         this.source = source;
@@ -46,6 +58,43 @@ public final class IndexMerger {
         IndexSnapshot acquired = store.acquireSnapshot();
         try (Closeable _ = acquired::decRef) {
             runMerge(selectMerge(acquired), acquired.maxSeqNo, exporter);
+        }
+    }
+
+    /** Returns whether {@link #reindexSegment} may find work. */
+    public boolean needsReindexing() {
+        return verifier.hasFoundUnsettledSegment() && source.canDecideFields();
+    }
+
+    /** Indexes the live documents of the newest unsettled segment again, if there is one. See {@link TypeVerifier}. */
+    public void reindexSegment() throws IOException {
+        IndexSnapshot acquired = store.acquireSnapshot();
+        try (Closeable _ = acquired::decRef;
+                SegmentReferences references = new SegmentReferences()) {
+            List<SegmentLeaf> unsettled =
+                    verifier.verifySegments(acquired, source.getCatalog()).unsettledSegments();
+            if (unsettled.isEmpty()) {
+                return;
+            }
+            SegmentLeaf input = unsettled.getLast();
+            SegmentInfo info = input.getInfo();
+            long[] seqNos = input.readLiveSeqNos();
+            List<SegmentLeaf> outputs = rangeIndexer.buildSegments(
+                    references,
+                    () -> rangeIndexer.indexDocuments(
+                            new RangeRequest(info.firstSeqNo(), info.lastSeqNo()), seqNos, references));
+            if (outputs.stream().mapToInt(SegmentLeaf::numDocs).sum() != seqNos.length) {
+                throw directory.reportCorruption(info.fileName(), "history lacks some of its live documents");
+            }
+            replaceSegments(List.of(input), replaced -> {
+                long[] liveSeqNos = replaced.getFirst().readLiveSeqNos();
+                long[] deletedSeqNos = Arrays.stream(seqNos)
+                        .filter(seqNo -> Arrays.binarySearch(liveSeqNos, seqNo) < 0)
+                        .toArray();
+                return outputs.stream()
+                        .map(output -> output.withDeletions(output.findDocuments(deletedSeqNos)))
+                        .toList();
+            });
         }
     }
 
@@ -125,19 +174,27 @@ public final class IndexMerger {
 
     /** The inputs may have gained deletions since they were selected. Those carry over to {@code merged}. */
     private void replaceSegments(List<SegmentLeaf> inputs, @Nullable SegmentLeaf merged) throws IOException {
+        replaceSegments(
+                inputs,
+                replaced -> merged == null
+                        ? List.of()
+                        : List.of(merged.withDeletions(merged.findDocumentsMissingFrom(replaced))));
+    }
+
+    /** @param replacer receives the current readers of {@code inputs}, and returns new references */
+    private void replaceSegments(List<SegmentLeaf> inputs, UnaryOperator<List<SegmentLeaf>> replacer)
+            throws IOException {
         try (SegmentReferences references = new SegmentReferences()) {
             store.replaceSnapshot(new long[0], current -> {
                 List<SegmentLeaf> replaced = current.getSegmentsWithin(
                         inputs.getFirst().getInfo().firstSeqNo(),
                         inputs.getLast().getInfo().lastSeqNo());
                 List<SegmentLeaf> segments = new ArrayList<>(current.segments);
-                if (merged != null) {
-                    SegmentLeaf replacement =
-                            references.addReference(merged.withDeletions(merged.findDocumentsMissingFrom(replaced)));
-                    segments.add(segments.indexOf(replaced.getFirst()), replacement);
-                }
+                List<SegmentLeaf> replacements = replacer.apply(replaced);
+                replacements.forEach(references::addReference);
+                segments.addAll(segments.indexOf(replaced.getFirst()), replacements);
                 segments.removeAll(replaced);
-                return new IndexSnapshot(segments, current.maxSeqNo, current.dynamicFields, source);
+                return new IndexSnapshot(segments, current.maxSeqNo, source);
             });
         }
         store.deleteUncommittedFiles(

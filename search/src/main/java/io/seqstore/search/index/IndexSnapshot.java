@@ -1,7 +1,6 @@
 package io.seqstore.search.index;
 
 import io.seqstore.search.index.segment.SegmentLeaf;
-import io.seqstore.search.mapping.DynamicField;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -13,17 +12,14 @@ import org.apache.lucene.index.MultiReader;
 final class IndexSnapshot extends MultiReader {
     final List<SegmentLeaf> segments;
     final long maxSeqNo;
-    final List<DynamicField> dynamicFields;
 
     private final Closeable historyLease;
 
     /** Adds its own reference to each of {@code segments}. */
-    IndexSnapshot(List<SegmentLeaf> segments, long maxSeqNo, List<DynamicField> dynamicFields, OperationSource source)
-            throws IOException {
+    IndexSnapshot(List<SegmentLeaf> segments, long maxSeqNo, OperationSource source) throws IOException {
         super(segments.toArray(SegmentLeaf[]::new), false);
         this.segments = List.copyOf(segments);
         this.maxSeqNo = maxSeqNo;
-        this.dynamicFields = dynamicFields;
         historyLease = source.retainHistory(maxSeqNo);
         // Lucene creates the context lazily, without synchronization, and compares it by identity.
         getContext();

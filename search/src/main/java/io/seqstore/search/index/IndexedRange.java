@@ -3,7 +3,7 @@ package io.seqstore.search.index;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.segment.SegmentInfo;
-import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.search.mapping.FieldProposal;
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,14 +12,10 @@ import java.util.List;
  * place of indexing the range.
  *
  * @param deletedSeqNos the versions that the range superseded
- * @param dynamicFields all dynamic fields at the end of the range
+ * @param proposals the files are valid only if these are confirmed; empty for a sealed range
  */
 public record IndexedRange(
-        long firstSeqNo,
-        long lastSeqNo,
-        List<SegmentFile> files,
-        long[] deletedSeqNos,
-        List<DynamicField> dynamicFields) {
+        long firstSeqNo, long lastSeqNo, List<SegmentFile> files, long[] deletedSeqNos, List<FieldProposal> proposals) {
 
     /** Returns the lowest number from {@code indexedSeqNo} on after which an index can continue with whole files. */
     public long findResumeSeqNo(long indexedSeqNo) {
@@ -37,7 +33,7 @@ public record IndexedRange(
                 lastSeqNo,
                 files.stream().filter(file -> file.info().firstSeqNo() > seqNo).toList(),
                 deletedSeqNos,
-                dynamicFields);
+                proposals);
     }
 
     public static IndexedRange readFrom(WireReader reader) {
@@ -46,13 +42,13 @@ public record IndexedRange(
         List<SegmentFile> files = reader.readList(SegmentFile::readFrom);
         long[] deletedSeqNos = new long[reader.readVarInt()];
         Arrays.setAll(deletedSeqNos, _ -> lastSeqNo - reader.readVarLong());
-        return new IndexedRange(firstSeqNo, lastSeqNo, files, deletedSeqNos, DynamicField.readList(reader));
+        return new IndexedRange(firstSeqNo, lastSeqNo, files, deletedSeqNos, reader.readList(FieldProposal::readFrom));
     }
 
     public void writeTo(WireWriter writer) {
         writer.writeVarLong(firstSeqNo).writeVarLong(lastSeqNo).writeCollection(files, SegmentFile::writeTo);
         writer.writeVarInt(deletedSeqNos.length);
         Arrays.stream(deletedSeqNos).forEach(seqNo -> writer.writeVarLong(lastSeqNo - seqNo));
-        DynamicField.writeList(dynamicFields, writer);
+        writer.writeCollection(proposals, FieldProposal::writeTo);
     }
 }

@@ -3,11 +3,13 @@ package io.seqstore.search.index;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.search.index.document.OperationParser;
 import java.util.ArrayDeque;
+import java.util.function.LongPredicate;
 
 /** Iterates the operations in an inclusive range of sequence numbers, reading a few batches at a time. */
 public final class OperationCursor {
     private final OperationSource source;
     private final long lastSeqNo;
+    private final LongPredicate filter;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private long nextSeqNo;
     private long unreadSeqNo;
@@ -17,6 +19,12 @@ public final class OperationCursor {
     private int endIndex;
 
     public OperationCursor(OperationSource source, long firstSeqNo, long lastSeqNo) {
+        this(source, firstSeqNo, lastSeqNo, _ -> true);
+    }
+
+    /** Skips the operations whose sequence numbers {@code filter} rejects. */
+    OperationCursor(OperationSource source, long firstSeqNo, long lastSeqNo, LongPredicate filter) {
+        this.filter = filter;
         this.source = source;
         this.lastSeqNo = lastSeqNo;
         nextSeqNo = firstSeqNo;
@@ -48,7 +56,10 @@ public final class OperationCursor {
     void parseNextOperation(OperationParser parser) {
         Batch batch = batches.getFirst();
         nextSeqNo = batch.getSeqNo(index) + 1;
-        parser.parseOperation(batch, index++);
+        if (filter.test(nextSeqNo - 1)) {
+            parser.parseOperation(batch, index);
+        }
+        index++;
     }
 
     /** Returns the sequence number after the last parsed operation; initially the start of the range. */

@@ -1,8 +1,8 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.batch.Batch;
-import io.seqstore.search.mapping.DynamicField;
-import io.seqstore.search.mapping.IndexingRules;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.Collection;
@@ -19,13 +19,14 @@ public interface OperationSource {
     /** Keeps the versions that are live at {@code seqNo} readable, until the result is closed. */
     Closeable retainHistory(long seqNo);
 
-    IndexingRules getRules(long mappingVersion);
+    Mapping getMapping(long mappingVersion);
 
-    Mapping getLatestMapping();
+    /** Returns the same object until the mapping, the dynamic fields or the field limit change. */
+    FieldCatalog getCatalog();
 
-    /** Returns the lowest {@link IndexingRules#fieldLimit} of all mapping versions. */
-    int getLowestFieldLimit();
+    /** Returns false while an earlier call of {@link #decideFields} is overdue, as without a controller quorum. */
+    boolean canDecideFields();
 
-    /** Returns the shard's first dynamic fields, including all whose operations no longer exist. */
-    List<DynamicField> getRecordedFields();
+    /** Blocks until {@link #getCatalog} has a decision on each of {@code proposals}, or that is overdue. */
+    void decideFields(List<FieldProposal> proposals);
 }

@@ -4,18 +4,24 @@ import com.carrotsearch.hppc.LongArrayList;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.index.document.OperationParser;
+import io.seqstore.search.index.document.TypeSelector;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentLeaf;
-import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.FieldProposal;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.search.TaskExecutor;
+import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IOSupplier;
 
 /** Builds the segments for a range of sequence numbers. A long range is divided among threads and other copies. */
 final class RangeIndexer {
@@ -30,15 +36,17 @@ final class RangeIndexer {
     /** Limits the sources of a batch, relative to the buffer, while segments are too small to show their memory use. */
     private static final double MAX_SOURCE_RATIO = 0.5;
 
-    /** The segments of a range, the versions that it superseded, and the dynamic fields at its end. */
-    record Result(List<SegmentLeaf> segments, LongArrayList deletedSeqNos, List<DynamicField> dynamicFields) {}
+    /** The segments of a range, the versions that it superseded, and the undecided fields that it assumes. */
+    record Result(List<SegmentLeaf> segments, LongArrayList deletedSeqNos, List<FieldProposal> proposals) {}
 
     private final IndexDirectory directory;
     private final OperationSource source;
     private final IndexResources resources;
+    private final TypeVerifier verifier;
     private volatile int batchOperationCount;
 
-    RangeIndexer(IndexDirectory directory, OperationSource source, IndexResources resources) {
+    RangeIndexer(IndexDirectory directory, OperationSource source, IndexResources resources, TypeVerifier verifier) {
+        this.verifier = verifier;
         this.directory = directory;
         this.source = source;
         this.resources = resources;
@@ -49,54 +57,100 @@ final class RangeIndexer {
         return batchOperationCount;
     }
 
-    /** Accepts smaller segments in order to use {@code threadCount} local threads and {@code remotes}. */
+    /**
+     * Builds segments that assume no undecided field. It accepts smaller ones in order to use {@code threadCount} local
+     * threads and {@code remotes}.
+     */
     Result indexRange(RangeRequest range, int threadCount, List<RemoteBuilder> remotes, SegmentReferences references)
             throws IOException {
         List<RangeRequest> parts = splitRange(range, threadCount + remotes.size());
-        List<Result> results = indexParts(parts, parts.size() > 1 ? remotes : List.of(), references);
-        List<SegmentLeaf> segments = new ArrayList<>();
-        LongArrayList deletedSeqNos = new LongArrayList();
-        List<DynamicField> fields = parts.getFirst().initialFields();
-        for (int index = 0; index < parts.size(); index++) {
-            RangeRequest part = parts.get(index);
-            Result result = results.get(index);
-            int assumedCount = part.initialFields().size();
-            if (assumedCount == fields.size()) {
-                fields = result.dynamicFields;
-            } else if (result.dynamicFields.size() > assumedCount
-                    || assumedCount >= source.getLowestFieldLimit()
-                    || !DynamicField.isIndependentSuffix(fields, assumedCount)) {
-                // The part would have been indexed differently with the fields that its predecessors added.
-                deleteFiles(result.segments);
-                result = indexPart(new RangeRequest(part.firstSeqNo(), part.lastSeqNo(), fields), references);
-                fields = result.dynamicFields;
-            }
-            segments.addAll(result.segments);
-            deletedSeqNos.addAll(result.deletedSeqNos);
-        }
-        return new Result(segments, deletedSeqNos, fields);
+        return confirmParts(
+                parts, indexParts(parts, parts.size() > 1 ? remotes : List.of(), references), _ -> true, references);
+    }
+
+    /** As {@link #indexRange}, for the operations with the ascending {@code seqNos} only. */
+    List<SegmentLeaf> indexDocuments(RangeRequest range, long[] seqNos, SegmentReferences references)
+            throws IOException {
+        LongPredicate filter = seqNo -> Arrays.binarySearch(seqNos, seqNo) >= 0;
+        Result[] results = {indexPart(range, filter, source.canDecideFields(), references)};
+        return confirmParts(List.of(range), results, filter, references).segments;
     }
 
     /** Builds one segment on the calling thread, or several if the memory limit is reached. */
     Result indexPart(RangeRequest part, SegmentReferences references) throws IOException {
-        OperationCursor cursor = new OperationCursor(source, part.firstSeqNo(), part.lastSeqNo());
+        return indexPart(part, _ -> true, source.canDecideFields(), references);
+    }
+
+    private Result indexPart(RangeRequest part, LongPredicate filter, boolean proposing, SegmentReferences references)
+            throws IOException {
+        OperationCursor cursor = new OperationCursor(source, part.firstSeqNo(), part.lastSeqNo(), filter);
         List<SegmentLeaf> segments = new ArrayList<>();
         LongArrayList deletedSeqNos = new LongArrayList();
-        List<DynamicField> fields = part.initialFields();
+        TypeSelector types = new TypeSelector(new DynamicFieldsBuilder(source.getCatalog()), proposing);
         while (cursor.hasOperation()) {
             try (SegmentBuilder builder = new SegmentBuilder(resources.bufferBytes())) {
-                OperationParser parser = new OperationParser(
-                        source::getRules, fields, source.getRecordedFields(), builder, deletedSeqNos::add);
+                OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add);
                 long firstSeqNo = cursor.getNextSeqNo();
                 adaptBatchSize(parseOperations(cursor, parser, builder), builder);
-                fields = parser.getDynamicFields();
                 if (builder.getDocumentCount() > 0) {
                     segments.add(references.addReference(directory.writeSegment(
                             builder.getDocumentCount(), firstSeqNo, cursor.getNextSeqNo() - 1, builder::writeFields)));
+                    verifier.recordLocalSegment(segments.getLast(), types.hasFoundUntypedValue());
                 }
             }
         }
-        return new Result(segments, deletedSeqNos, addRecordedFields(fields, part.lastSeqNo()));
+        return new Result(segments, deletedSeqNos, types.getProposals());
+    }
+
+    /**
+     * Has the proposals of all parts decided, and indexes each part again that assumed another outcome. Every round
+     * either adds a field to the index or is the last, because a part without proposals is always valid.
+     */
+    private Result confirmParts(
+            List<RangeRequest> parts, Result[] results, LongPredicate filter, SegmentReferences references)
+            throws IOException {
+        for (List<FieldProposal> proposals = collectProposals(results);
+                !proposals.isEmpty();
+                proposals = collectProposals(results)) {
+            source.decideFields(proposals);
+            // Read in this order, so that a catalog without the decisions means that no more are requested.
+            boolean proposing = source.canDecideFields();
+            DynamicFieldsBuilder decided = new DynamicFieldsBuilder(source.getCatalog());
+            for (int index = 0; index < results.length; index++) {
+                Result result = results[index];
+                if (result.proposals.stream().allMatch(decided::confirmsProposal)) {
+                    results[index] = new Result(result.segments, result.deletedSeqNos, List.of());
+                } else {
+                    deleteFiles(result.segments);
+                    results[index] = null;
+                }
+            }
+            indexLocally(
+                    parts,
+                    index -> results[index] == null,
+                    results,
+                    part -> indexPart(part, filter, proposing, references));
+        }
+        Result combined = new Result(new ArrayList<>(), new LongArrayList(), List.of());
+        for (Result result : results) {
+            combined.segments.addAll(result.segments);
+            combined.deletedSeqNos.addAll(result.deletedSeqNos);
+        }
+        return combined;
+    }
+
+    /** Keeps sequence order: the timestamps of a part are raised to those of its predecessors. */
+    private static List<FieldProposal> collectProposals(Result[] results) {
+        List<FieldProposal> proposals = new ArrayList<>();
+        long timestampMillis = 0;
+        for (Result result : results) {
+            for (FieldProposal proposal : result.proposals) {
+                timestampMillis = Math.max(timestampMillis, proposal.timestampMillis());
+                proposals.add(
+                        new FieldProposal(proposal.field(), proposal.type(), proposal.container(), timestampMillis));
+            }
+        }
+        return proposals;
     }
 
     /** Stores the files of a range that another copy built. A failure of {@code files} leaves no file. */
@@ -111,7 +165,17 @@ final class RangeIndexer {
             deleteFiles(segments);
             throw e;
         }
-        return new Result(segments, LongArrayList.from(range.deletedSeqNos()), range.dynamicFields());
+        return new Result(segments, LongArrayList.from(range.deletedSeqNos()), range.proposals());
+    }
+
+    /** A build that lacks a mapping version is retried without reopening the index, so it must leave no file. */
+    <T> T buildSegments(SegmentReferences references, IOSupplier<T> build) throws IOException {
+        try {
+            return build.get();
+        } catch (StoreException e) {
+            deleteFiles(references.getSegments());
+            throw e;
+        }
     }
 
     void deleteFiles(List<SegmentLeaf> segments) throws IOException {
@@ -128,16 +192,13 @@ final class RangeIndexer {
         long partLength = Math.ceilDiv(length, partCount);
         List<RangeRequest> parts = new ArrayList<>();
         for (long first = range.firstSeqNo(); first <= range.lastSeqNo(); first += partLength) {
-            parts.add(new RangeRequest(
-                    first,
-                    Math.min(range.lastSeqNo(), first + partLength - 1),
-                    addRecordedFields(range.initialFields(), first - 1)));
+            parts.add(new RangeRequest(first, Math.min(range.lastSeqNo(), first + partLength - 1)));
         }
         return parts;
     }
 
     /** Assigns the parts round-robin, to this copy last, because it also merges. */
-    private List<Result> indexParts(List<RangeRequest> parts, List<RemoteBuilder> remotes, SegmentReferences references)
+    private Result[] indexParts(List<RangeRequest> parts, List<RemoteBuilder> remotes, SegmentReferences references)
             throws IOException {
         Result[] results = new Result[parts.size()];
         int copyCount = remotes.size() + 1;
@@ -152,27 +213,21 @@ final class RangeIndexer {
                             // The part is indexed here instead, which reports any local failure.
                         }
                     }));
-            indexLocally(parts, index -> index % copyCount == remotes.size(), results, references);
+            indexLocally(
+                    parts, index -> index % copyCount == remotes.size(), results, part -> indexPart(part, references));
         }
-        indexLocally(parts, index -> results[index] == null, results, references);
-        return List.of(results);
+        indexLocally(parts, index -> results[index] == null, results, part -> indexPart(part, references));
+        return results;
     }
 
     private void indexLocally(
-            List<RangeRequest> parts, IntPredicate selector, Result[] results, SegmentReferences references)
+            List<RangeRequest> parts, IntPredicate selector, Result[] results, IOFunction<RangeRequest, Result> indexer)
             throws IOException {
         new TaskExecutor(resources.helpers())
                 .invokeAll(IntStream.range(0, parts.size())
                         .filter(selector)
-                        .<Callable<Result>>mapToObj(
-                                index -> () -> results[index] = indexPart(parts.get(index), references))
+                        .<Callable<Result>>mapToObj(index -> () -> results[index] = indexer.apply(parts.get(index)))
                         .toList());
-    }
-
-    /** Completes {@code fields} with those of dropped operations up to {@code seqNo}. */
-    private List<DynamicField> addRecordedFields(List<DynamicField> fields, long seqNo) {
-        List<DynamicField> recorded = DynamicField.selectUpTo(source.getRecordedFields(), seqNo);
-        return recorded.size() > fields.size() ? recorded : fields;
     }
 
     private static int parseOperations(OperationCursor cursor, OperationParser parser, SegmentBuilder builder) {

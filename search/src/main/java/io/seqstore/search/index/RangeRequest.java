@@ -2,20 +2,14 @@ package io.seqstore.search.index;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.mapping.DynamicField;
-import java.util.List;
 
-/**
- * An inclusive range of operations to index.
- *
- * @param initialFields the dynamic fields that are assumed to precede the range
- */
-public record RangeRequest(long firstSeqNo, long lastSeqNo, List<DynamicField> initialFields) {
+/** An inclusive range of operations to index. */
+public record RangeRequest(long firstSeqNo, long lastSeqNo) {
     public static RangeRequest readFrom(WireReader reader) {
-        return new RangeRequest(reader.readVarLong(), reader.readVarLong(), DynamicField.readList(reader));
+        return new RangeRequest(reader.readVarLong(), reader.readVarLong());
     }
 
     public void writeTo(WireWriter writer) {
-        DynamicField.writeList(initialFields, writer.writeVarLong(firstSeqNo).writeVarLong(lastSeqNo));
+        writer.writeVarLong(firstSeqNo).writeVarLong(lastSeqNo);
     }
 }

@@ -11,6 +11,7 @@ import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
@@ -47,10 +48,43 @@ public final class SearchField {
 
     private final FieldMapping mapping;
     private final String indexedName;
+    private final boolean untyped;
+
+    /** Null if the field has a segment field of its own. */
+    private final @Nullable KeyedTerms keyedTerms;
 
     public SearchField(FieldMapping mapping) {
+        this(mapping, null, false);
+    }
+
+    private SearchField(FieldMapping mapping, @Nullable KeyedTerms keyedTerms, boolean untyped) {
         this.mapping = mapping;
-        indexedName = mapping.getIndexedName();
+        this.keyedTerms = keyedTerms;
+        this.untyped = untyped;
+        indexedName = keyedTerms == null ? mapping.getIndexedName() : keyedTerms.getIndexedName();
+    }
+
+    static SearchField ofFlattenedKey(FieldMapping mapping) {
+        return new SearchField(mapping, new KeyedTerms(mapping), false);
+    }
+
+    static SearchField ofUntypedPath(FieldMapping mapping) {
+        return new SearchField(mapping, new KeyedTerms(mapping), true);
+    }
+
+    /** Returns whether this is one kind of value of a path past the field limit. It has no doc values and no skipper. */
+    public boolean isUntyped() {
+        return untyped;
+    }
+
+    /** Returns the field name in this field's queries. */
+    public String getIndexedName() {
+        return indexedName;
+    }
+
+    /** Returns the term that stands for {@code value} in this field's queries. */
+    public BytesRef toIndexedTerm(BytesRef value) {
+        return keyedTerms == null ? value : keyedTerms.addPrefix(value);
     }
 
     public FieldMapping getMapping() {
@@ -81,42 +115,55 @@ public final class SearchField {
     }
 
     public Query newExistsQuery() {
-        return new FieldExistsQuery(getSearchableName());
+        return keyedTerms == null
+                ? new FieldExistsQuery(getSearchableName())
+                : newTermRangeQuery(null, null, true, true);
     }
 
     /** For TEXT, KEYWORD and IP. */
     public Query newTermQuery(BytesRef term) {
-        Query query = new TermQuery(new Term(getSearchableName(), term));
+        Query query = new TermQuery(new Term(getSearchableName(), toIndexedTerm(term)));
         return applyScoring(query);
     }
 
     /** For TEXT, KEYWORD and IP. */
     public MultiTermQuery newTermsQuery(Collection<BytesRef> terms) {
-        return new TermInSetQuery(getSearchableName(), terms);
+        return new TermInSetQuery(
+                getSearchableName(),
+                keyedTerms == null
+                        ? terms
+                        : terms.stream().map(this::toIndexedTerm).toList());
     }
 
     /** For TEXT, KEYWORD and IP. A null bound is open. */
     public MultiTermQuery newTermRangeQuery(
             @Nullable BytesRef lower, @Nullable BytesRef upper, boolean includeLower, boolean includeUpper) {
-        return new TermRangeQuery(getSearchableName(), lower, upper, includeLower, includeUpper);
+        String name = getSearchableName();
+        return keyedTerms == null
+                ? new TermRangeQuery(name, lower, upper, includeLower, includeUpper)
+                : keyedTerms.newRangeQuery(lower, upper, includeLower, includeUpper);
     }
 
     /** For TEXT and KEYWORD: prefix, wildcard, regexp and fuzzy queries. {@code automaton} is deterministic, over code points. */
     public MultiTermQuery newAutomatonQuery(Automaton automaton) {
-        return new AutomatonQuery(new Term(getSearchableName()), automaton);
+        return new AutomatonQuery(
+                new Term(getSearchableName()), keyedTerms == null ? automaton : keyedTerms.addPrefix(automaton));
     }
 
     /** For TEXT. {@code positions} has one ascending entry per term. */
     public Query newPhraseQuery(List<BytesRef> terms, int[] positions, int slop) {
         PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(slop);
         for (int index = 0; index < positions.length; index++) {
-            builder.add(new Term(getSearchableName(), terms.get(index)), positions[index]);
+            builder.add(new Term(getSearchableName(), toIndexedTerm(terms.get(index))), positions[index]);
         }
         return applyScoring(ExactPhraseQuery.optimizePhrase(builder.build()));
     }
 
     /** For numeric kinds. Both bounds are inclusive. */
     public Query newLongRangeQuery(long lower, long upper) {
+        if (untyped) {
+            return newTermRangeQuery(KeyedTerms.encodeNumber(lower), KeyedTerms.encodeNumber(upper), true, true);
+        }
         Query query = SortedNumericDocValuesField.newSlowRangeQuery(getSearchableName(), lower, upper);
         return isNearlySorted()
                 ? query
@@ -125,6 +172,10 @@ public final class SearchField {
 
     /** For numeric kinds. */
     public Query newLongSetQuery(long[] values) {
+        if (untyped) {
+            return newTermsQuery(
+                    Arrays.stream(values).mapToObj(KeyedTerms::encodeNumber).toList());
+        }
         Query query = SortedNumericDocValuesField.newSlowSetQuery(getSearchableName(), values);
         return isNearlySorted() || values.length > MAX_RANGE_COUNT
                 ? query
@@ -143,27 +194,30 @@ public final class SearchField {
 
     /** For KEYWORD and IP. */
     public SortedSetDocValues getTermValues(LeafReader leaf) throws IOException {
-        return DocValues.getSortedSet(leaf, indexedName);
+        return keyedTerms == null ? DocValues.getSortedSet(leaf, indexedName) : keyedTerms.getValues(leaf);
     }
 
     /** For KEYWORD and IP: the ordinals, with fast bulk reads. Null unless every document has exactly one value. */
     public @Nullable NumericDocValues getDenseOrdinals(LeafReader leaf) {
-        return leaf instanceof SegmentLeaf segment ? segment.getDenseOrdinals(indexedName) : null;
+        return keyedTerms == null && leaf instanceof SegmentLeaf segment ? segment.getDenseOrdinals(indexedName) : null;
     }
 
     /** For KEYWORD and IP: the terms in ordinal order. Their {@code docFreq} includes deleted documents. */
     public @Nullable TermsEnum getTermCounts(LeafReader leaf) throws IOException {
-        Terms terms = leaf.terms(indexedName);
+        Terms terms = keyedTerms == null ? leaf.terms(indexedName) : null;
         return terms == null ? null : terms.iterator();
     }
 
     /** Returns null unless the field has values in the leaf, and some document has none or several. */
     public @Nullable SparseBatchReader getSparseReader(LeafReader leaf) {
-        return leaf instanceof SegmentLeaf segment ? segment.getSparseReader(indexedName) : null;
+        return keyedTerms == null && leaf instanceof SegmentLeaf segment ? segment.getSparseReader(indexedName) : null;
     }
 
-    /** Returns the range of values or ordinals of the leaf and of its blocks. Null if the leaf has no value. */
+    /** Returns the range of values or ordinals of the leaf and of its blocks. Null if they are unknown, or if the leaf has no value. */
     public @Nullable DocValuesSkipper getSkipper(LeafReader leaf) throws IOException {
+        if (keyedTerms != null) {
+            return null;
+        }
         return !getKind().isNumeric() && leaf instanceof SegmentLeaf segment
                 ? segment.getOrdinalSkipper(indexedName)
                 : leaf.getDocValuesSkipper(indexedName);

@@ -24,7 +24,7 @@ public final class SearchView implements AutoCloseable {
     private static final SearchField SEQ_NO_FIELD = new SearchField(FieldCatalog.SEQ_NO);
 
     private final IndexSearcher searcher;
-    private final FieldCatalog catalog;
+    private final ViewFields fields;
     private final long maxSeqNo;
     private final Function<Collection<String>, long[]> idResolver;
 
@@ -33,9 +33,8 @@ public final class SearchView implements AutoCloseable {
      *
      * @param idResolver see {@link OperationSource#findSeqNos}
      */
-    public SearchView(
-            IndexReader reader, FieldCatalog catalog, long maxSeqNo, Function<Collection<String>, long[]> idResolver) {
-        this.catalog = catalog;
+    SearchView(IndexReader reader, ViewFields fields, long maxSeqNo, Function<Collection<String>, long[]> idResolver) {
+        this.fields = fields;
         this.maxSeqNo = maxSeqNo;
         this.idResolver = idResolver;
         searcher = new IndexSearcher(reader);
@@ -60,7 +59,11 @@ public final class SearchView implements AutoCloseable {
     }
 
     public FieldCatalog getCatalog() {
-        return catalog;
+        return fields.catalog();
+    }
+
+    public ViewFields getFields() {
+        return fields;
     }
 
     /** Returns the first variant of {@code name}, or null if it is unmapped. */
@@ -69,9 +72,9 @@ public final class SearchView implements AutoCloseable {
         return variants.isEmpty() ? null : variants.getFirst();
     }
 
-    /** See {@link FieldCatalog#getVariants}. */
+    /** See {@link ViewFields#getVariants}. */
     public List<SearchField> getFieldVariants(String name) {
-        return catalog.getVariants(name).stream().map(SearchField::new).toList();
+        return fields.getVariants(name);
     }
 
     /** Returns the sequence number of every document of {@code leaf}. */

@@ -1,23 +1,18 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.StoreException;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.MergeSelector;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
-import io.seqstore.search.mapping.DynamicField;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +26,16 @@ public final class ShardIndex implements Closeable {
     private final RangeIndexer rangeIndexer;
     private final SnapshotStore store;
     private final IndexMerger merger;
-    private Mapping catalogMapping = Mapping.EMPTY;
-    private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, List.of());
+    private final TypeVerifier verifier = new TypeVerifier();
 
     /** Opens the last commit in {@code path}, or an empty index. The directory is created when it is first needed. */
     public ShardIndex(Path path, OperationSource source, IndexResources resources) throws IOException {
         this.source = source;
         directory = new IndexDirectory(path);
-        rangeIndexer = new RangeIndexer(directory, source, resources);
+        rangeIndexer = new RangeIndexer(directory, source, resources, verifier);
         store = new SnapshotStore(directory, source);
-        merger = new IndexMerger(directory, store, source, new MergeSelector(resources.getMaxSegmentBytes()));
+        merger = new IndexMerger(
+                directory, store, source, new MergeSelector(resources.getMaxSegmentBytes()), rangeIndexer, verifier);
     }
 
     public IndexMerger getMerger() {
@@ -49,10 +44,6 @@ public final class ShardIndex implements Closeable {
 
     public long getIndexedSeqNo() {
         return store.peekSnapshot().maxSeqNo;
-    }
-
-    public List<DynamicField> getDynamicFields() {
-        return store.peekSnapshot().dynamicFields;
     }
 
     public long getCommittedSeqNo() {
@@ -80,19 +71,19 @@ public final class ShardIndex implements Closeable {
     }
 
     /** Returns a view of the indexed operations, which the caller must close. */
-    public synchronized SearchView acquireView() {
-        Mapping mapping = source.getLatestMapping();
+    public SearchView acquireView() {
         IndexSnapshot acquired = store.acquireSnapshot();
-        if (!mapping.equals(catalogMapping)
-                || acquired.dynamicFields.size() != catalog.getDynamicFields().size()) {
-            catalogMapping = mapping;
-            catalog = new FieldCatalog(
-                    mapping,
-                    acquired.dynamicFields.stream().map(DynamicField::mapping).toList());
+        try (Closeable _ = acquired::decRef) {
+            long nowNanos = System.nanoTime();
+            acquired.segments.forEach(segment -> segment.expireOldVerification(nowNanos));
+            // The catalog is read after the snapshot, so it has every field that this copy has indexed.
+            ViewFields fields = verifier.verifySegments(acquired, source.getCatalog());
+            acquired.incRef();
+            return new SearchView(
+                    acquired, fields, acquired.maxSeqNo, ids -> source.findSeqNos(ids, acquired.maxSeqNo));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        long nowNanos = System.nanoTime();
-        acquired.segments.forEach(segment -> segment.expireOldVerification(nowNanos));
-        return new SearchView(acquired, catalog, acquired.maxSeqNo, ids -> source.findSeqNos(ids, acquired.maxSeqNo));
     }
 
     /** Indexes the operations up to {@code toSeqNo} and makes them visible to later views. */
@@ -105,25 +96,27 @@ public final class ShardIndex implements Closeable {
         if (toSeqNo <= getIndexedSeqNo()) {
             return;
         }
-        RangeRequest range = new RangeRequest(getIndexedSeqNo() + 1, toSeqNo, getDynamicFields());
+        RangeRequest range = new RangeRequest(getIndexedSeqNo() + 1, toSeqNo);
         try (SegmentReferences references = new SegmentReferences()) {
-            RangeIndexer.Result result =
-                    buildSegments(references, () -> rangeIndexer.indexRange(range, threadCount, remotes, references));
+            RangeIndexer.Result result = rangeIndexer.buildSegments(
+                    references, () -> rangeIndexer.indexRange(range, threadCount, remotes, references));
             appendSegments(result, toSeqNo, references);
+            verifier.verifyUntypedValues(result.segments(), source.getCatalog());
         }
     }
 
     /** Builds segments for another copy, from history that is not compacted in the range. This index does not change. */
     public ExportedSegments<IndexedRange> buildRange(RangeRequest request) throws IOException {
         try (SegmentReferences references = new SegmentReferences()) {
-            RangeIndexer.Result result = buildSegments(references, () -> rangeIndexer.indexPart(request, references));
+            RangeIndexer.Result result =
+                    rangeIndexer.buildSegments(references, () -> rangeIndexer.indexPart(request, references));
             rangeIndexer.deleteFiles(result.segments());
             IndexedRange range = new IndexedRange(
                     request.firstSeqNo(),
                     request.lastSeqNo(),
                     result.segments().stream().map(SegmentFile::of).toList(),
                     result.deletedSeqNos().toArray(),
-                    result.dynamicFields());
+                    result.proposals());
             return new ExportedSegments<>(range, result.segments());
         }
     }
@@ -134,9 +127,7 @@ public final class ShardIndex implements Closeable {
      */
     public boolean importRange(IndexedRange range, SegmentBytesSource files) throws IOException {
         long indexedSeqNo = getIndexedSeqNo();
-        if (indexedSeqNo >= range.lastSeqNo()
-                || range.findResumeSeqNo(indexedSeqNo) != indexedSeqNo
-                || Collections.indexOfSubList(range.dynamicFields(), getDynamicFields()) != 0) {
+        if (indexedSeqNo >= range.lastSeqNo() || range.findResumeSeqNo(indexedSeqNo) != indexedSeqNo) {
             return false;
         }
         try (SegmentReferences references = new SegmentReferences()) {
@@ -191,17 +182,6 @@ public final class ShardIndex implements Closeable {
         store.close();
     }
 
-    /** A build that lacks a mapping version is retried without reopening the index, so it must leave no file. */
-    private RangeIndexer.Result buildSegments(SegmentReferences references, IOSupplier<RangeIndexer.Result> build)
-            throws IOException {
-        try {
-            return build.get();
-        } catch (StoreException e) {
-            rangeIndexer.deleteFiles(references.getSegments());
-            throw e;
-        }
-    }
-
     private void appendSegments(RangeIndexer.Result added, long maxSeqNo, SegmentReferences references)
             throws IOException {
         long[] deletedSeqNos = added.deletedSeqNos().toArray();
@@ -211,7 +191,7 @@ public final class ShardIndex implements Closeable {
             segments.addAll(added.segments());
             segments.replaceAll(
                     segment -> references.addReference(segment.withDeletions(segment.findDocuments(deletedSeqNos))));
-            return new IndexSnapshot(segments, maxSeqNo, added.dynamicFields(), source);
+            return new IndexSnapshot(segments, maxSeqNo, source);
         });
     }
 }

@@ -90,7 +90,7 @@ final class SnapshotStore {
         }
         List<SegmentFile> files = segments.stream().map(SegmentFile::of).toList();
         return new ExportedSegments<>(
-                new IndexedRange(firstSeqNo, sealedSeqNo, files, deletedSeqNos, snapshot.dynamicFields), segments);
+                new IndexedRange(firstSeqNo, sealedSeqNo, files, deletedSeqNos, List.of()), segments);
     }
 
     void commit() throws IOException {

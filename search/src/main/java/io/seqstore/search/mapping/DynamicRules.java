@@ -62,6 +62,19 @@ public final class DynamicRules {
         public static final ValueType BOOLEAN = new ValueType("boolean", null);
     }
 
+    /** Returns every type that a scalar can be detected as. */
+    public List<ValueType> listValueTypes() {
+        List<ValueType> types =
+                new ArrayList<>(List.of(ValueType.STRING, ValueType.LONG, ValueType.DOUBLE, ValueType.BOOLEAN));
+        dateFormats.forEach(format -> types.add(new ValueType("date", format)));
+        return types;
+    }
+
+    /** Returns whether some dynamic template sets the field parameter {@code name}. */
+    public boolean hasTemplateParameter(String name) {
+        return !templates.isEmpty() && templates.stream().anyMatch(template -> template.mapping.has(name));
+    }
+
     /** Applies date and numeric detection to a JSON string. */
     public ValueType detectType(String text) {
         if (text.length() > MAX_DETECTED_LENGTH) {

@@ -1,18 +1,16 @@
 package io.seqstore.search.mapping;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of one shard: its explicit mapping, and the dynamic fields in the order in which its operations introduced
- * them. Immutable. A path has one <em>variant</em> for each kind of value that its first variant could not hold.
+ * The fields of one index: its latest explicit mapping and its decided dynamic fields. Immutable. It adds no state per
+ * field, because a node can have thousands of catalogs.
  */
 public final class FieldCatalog {
     /** The paths of a document's values that were not indexed. */
@@ -21,21 +19,18 @@ public final class FieldCatalog {
     public static final FieldMapping ROUTING = createField("_routing", "keyword");
     public static final FieldMapping SEQ_NO = createField("_seq_no", "long");
 
-    private final Mapping mapping;
-    private final List<FieldMapping> dynamicFields;
-    private final Map<String, List<FieldMapping>> variantsByName = new LinkedHashMap<>();
+    /** Keeps the dynamic fields of an index within one metadata transaction, whatever its field limit. */
+    static final long MAX_PATH_BYTES = 2 << 20;
 
-    public FieldCatalog(Mapping explicitMapping, List<FieldMapping> dynamicFields) {
-        mapping = explicitMapping.withContainers(
-                dynamicFields.stream().filter(FieldMapping::isObject).toList());
-        this.dynamicFields = List.copyOf(dynamicFields);
-        mapping.getFields().forEach(this::addVariant);
-        dynamicFields.stream().filter(field -> !field.isObject()).forEach(this::addVariant);
-        mapping.getAliases().forEach((name, target) -> {
-            if (variantsByName.containsKey(target)) {
-                variantsByName.put(name, getVariants(target));
-            }
-        });
+    private final Mapping mapping;
+    private final DynamicFields dynamicFields;
+    private final int fieldLimit;
+
+    /** @param fieldLimit the number of dynamic paths at which no further one gets a type */
+    public FieldCatalog(Mapping explicitMapping, DynamicFields dynamicFields, int fieldLimit) {
+        mapping = explicitMapping.withContainers(dynamicFields.getContainers());
+        this.dynamicFields = dynamicFields;
+        this.fieldLimit = fieldLimit;
     }
 
     /** Returns a field of {@code typeName} with default parameters. */
@@ -43,45 +38,77 @@ public final class FieldCatalog {
         return FieldMapping.parse(name, Json.MAPPER.createObjectNode().put("type", typeName));
     }
 
+    /** Returns the keyword field for the key of {@code flattened} whose full path is {@code path}. */
+    public static FieldMapping createKeyField(FieldMapping flattened, String path) {
+        ObjectNode definition = flattened.definition().deepCopy();
+        return FieldMapping.parse(path, definition.put("type", "keyword").remove(List.of("fields", "copy_to")));
+    }
+
     /** Returns whether {@code name} is reserved. A source member with such a name is not indexed. */
     public static boolean isMetadataName(String name) {
         return switch (name) {
             case "_id", "_index", "_ignored", "_routing", "_seq_no", "_source", "_version", "_primary_term" -> true;
+            case KeyedFields.FLATTENED_PATHS_NAME, KeyedFields.UNTYPED_NAME, KeyedFields.VALUES_NAME -> true;
             default -> false;
         };
     }
 
-    public static void writeFields(List<FieldMapping> fields, WireWriter writer) {
-        writer.writeCollection(fields, FieldMapping::writeTo);
-    }
-
-    public static List<FieldMapping> readFields(WireReader reader) {
-        return reader.readList(FieldMapping::readFrom);
-    }
-
-    /** Returns the explicit mapping with the objects that dynamic templates defined. */
+    /** Returns the explicit mapping with the containers that dynamic templates defined. */
     public Mapping getMapping() {
         return mapping;
     }
 
-    /** Returns the dynamic fields, without their multi-fields. */
-    public List<FieldMapping> getDynamicFields() {
+    public DynamicFields getDynamicFields() {
         return dynamicFields;
     }
 
-    /** Returns the names of all fields, multi-fields and aliases, without the metadata fields. */
-    public Set<String> getFieldNames() {
-        return Collections.unmodifiableSet(variantsByName.keySet());
+    /** Returns whether {@code path} has no type and can get none. */
+    public boolean isPastLimit(String path) {
+        return isLimitReached() && !hasDefinition(path);
     }
 
-    /** Returns the variants of a field, multi-field, alias or metadata field; the explicit or oldest one is first. */
+    public boolean isLimitReached() {
+        return isLimitReached(dynamicFields.getFields().size(), dynamicFields.getPathBytes());
+    }
+
+    boolean isLimitReached(int pathCount, long pathBytes) {
+        return pathCount >= fieldLimit || pathBytes >= MAX_PATH_BYTES;
+    }
+
+    boolean hasDefinition(String path) {
+        return mapping.getField(path) != null || dynamicFields.findField(path) != null;
+    }
+
+    /** Returns the names of all fields, multi-fields and aliases, without the metadata fields. */
+    public Set<String> listFieldNames() {
+        Set<String> names = new LinkedHashSet<>();
+        mapping.getFields().forEach(field -> addNames(field, names));
+        dynamicFields.getFields().forEach(field -> field.variants().forEach(variant -> addNames(variant, names)));
+        mapping.getAliases().keySet().stream()
+                .filter(alias -> !getVariants(alias).isEmpty())
+                .forEach(names::add);
+        return names;
+    }
+
+    /** Returns the target of an alias, or else {@code name}. */
+    public String resolveAlias(String name) {
+        return mapping.getAliases().getOrDefault(name, name);
+    }
+
+    /** Returns the variants of a field, multi-field, alias or metadata field. The first is its type. */
     public List<FieldMapping> getVariants(String name) {
         return switch (name) {
             case "_ignored" -> List.of(IGNORED);
             case "_routing" -> List.of(ROUTING);
             case "_seq_no" -> List.of(SEQ_NO);
-            default -> Collections.unmodifiableList(variantsByName.getOrDefault(name, List.of()));
+            default -> collectVariants(resolveAlias(name));
         };
+    }
+
+    /** Returns the flattened field of which {@code path} is a key. */
+    public @Nullable FieldMapping findFlattenedField(String path) {
+        FieldMapping field = mapping.findEnclosingField(path);
+        return field != null && field.isFlattened() ? field : null;
     }
 
     public boolean isMultiField(FieldMapping field) {
@@ -89,11 +116,37 @@ public final class FieldCatalog {
                 .anyMatch(parent -> parent.multiFields().contains(field));
     }
 
-    private void addVariant(FieldMapping field) {
-        List<FieldMapping> variants = variantsByName.computeIfAbsent(field.name(), _ -> new ArrayList<>(1));
-        if (variants.stream().noneMatch(variant -> variant.kind() == field.kind())) {
+    private List<FieldMapping> collectVariants(String name) {
+        List<FieldMapping> variants = new ArrayList<>(1);
+        collectMatches(name, name, variants);
+        return variants;
+    }
+
+    /** Adds the fields and multi-fields called {@code name} that are defined at {@code path} or above it. */
+    private void collectMatches(String path, String name, List<FieldMapping> variants) {
+        String parentPath = Mapping.getParentPath(path);
+        if (!parentPath.isEmpty()) {
+            collectMatches(parentPath, name, variants);
+        }
+        FieldMapping explicitField = mapping.getField(path);
+        if (explicitField != null) {
+            addMatches(explicitField, name, variants);
+        }
+        dynamicFields.getVariants(path).forEach(field -> addMatches(field, name, variants));
+    }
+
+    private static void addMatches(FieldMapping field, String name, List<FieldMapping> variants) {
+        if (!field.name().equals(name)) {
+            field.multiFields().forEach(multiField -> addMatches(multiField, name, variants));
+        } else if (!field.isObject() && variants.stream().noneMatch(variant -> variant.kind() == field.kind())) {
             variants.add(field);
         }
-        field.multiFields().forEach(this::addVariant);
+    }
+
+    private static void addNames(FieldMapping field, Set<String> names) {
+        if (!field.isObject()) {
+            names.add(field.name());
+            field.multiFields().forEach(multiField -> addNames(multiField, names));
+        }
     }
 }

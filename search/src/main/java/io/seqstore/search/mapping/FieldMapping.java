@@ -65,11 +65,11 @@ public record FieldMapping(
                 : parse(name, definition);
     }
 
-    static FieldMapping readFrom(WireReader reader) {
+    public static FieldMapping readFrom(WireReader reader) {
         return parseFieldOrObject(reader.readString(), Mapping.readJson(reader.readString()));
     }
 
-    void writeTo(WireWriter writer) {
+    public void writeTo(WireWriter writer) {
         writer.writeString(name).writeString(definition.toString());
     }
 

@@ -160,6 +160,10 @@ public final class Mapping {
         return Collections.unmodifiableMap(aliases);
     }
 
+    public boolean hasFlattenedField() {
+        return objectModes.containsValue(ObjectMode.FLATTENED);
+    }
+
     public DynamicRules getDynamicRules() {
         return dynamicRules;
     }

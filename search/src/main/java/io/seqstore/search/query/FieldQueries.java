@@ -7,8 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.KeyedFields;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -48,23 +51,27 @@ public final class FieldQueries {
         rejectUnindexedMetadata(context, name);
         String use = "query " + operand.hashCode() + " on " + name;
         List<Query> queries = new ArrayList<>();
+        List<StoreException> errors = new ArrayList<>();
         for (SearchField field : variants) {
             try {
                 Query query = factory.apply(field);
                 if (query != null) {
                     queries.add(query);
                 }
-                if (!lenient) {
-                    context.getFieldErrors().recordValidUse(use);
-                }
             } catch (StoreException error) {
                 if (error.getStatus() != 400) {
                     throw error;
                 }
-                if (!lenient) {
-                    context.reportTypeError(field, use, error);
-                }
+                errors.add(error);
                 queries.add(Queries.NONE);
+            }
+        }
+        // The variants of an untyped path differ between shards, so no value is an error for it.
+        if (!lenient && !variants.isEmpty() && !variants.getFirst().isUntyped()) {
+            if (errors.size() == variants.size()) {
+                context.reportTypeError(variants.getFirst(), use, errors.getFirst());
+            } else {
+                context.getFieldErrors().recordValidUse(use);
             }
         }
         return variants.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, 0);
@@ -96,22 +103,29 @@ public final class FieldQueries {
             return Queries.ALL;
         }
         rejectUnindexedMetadata(context, pattern);
-        FieldCatalog catalog = context.getView().getCatalog();
+        ViewFields fields = context.getView().getFields();
         List<Query> queries = Stream.concat(
-                        streamFields(context, pattern),
-                        streamFields(context, pattern + ".*")
-                                .filter(field -> !catalog.isMultiField(field.getMapping())
+                        streamFields(fields, pattern),
+                        streamFields(fields, pattern + ".*")
+                                .filter(field -> !fields.catalog().isMultiField(field.getMapping())
                                         && !Wildcards.matches(pattern, field.getName())))
                 .filter(field ->
                         field.getMapping().isSearchable() || field.getName().equals(pattern))
                 .map(SearchField::newExistsQuery)
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (SearchField paths : fields.listPathFields()) {
+            String escaped = TermPatterns.escapeWildcard(pattern).replace("\\*", "*");
+            for (String pathPattern :
+                    Wildcards.isPattern(pattern) ? List.of(escaped, escaped + ".*") : List.of(escaped + ".*")) {
+                queries.add(matchPattern(context, paths, "exists", TermPatterns.compileWildcard(pathPattern, false)));
+            }
+        }
         return new ConstantScoreQuery(Queries.combineClauses(queries, BooleanClause.Occur.SHOULD));
     }
 
-    private static Stream<SearchField> streamFields(QueryContext context, String pattern) {
-        return context.expandFieldPattern(pattern).stream()
-                .flatMap(name -> context.getView().getFieldVariants(name).stream());
+    private static Stream<SearchField> streamFields(ViewFields fields, String pattern) {
+        return (Wildcards.isPattern(pattern) ? fields.expandPattern(pattern) : List.of(pattern))
+                .stream().flatMap(name -> fields.getVariants(name).stream());
     }
 
     static Query createTermQuery(QueryContext context, String name, JsonNode value) {
@@ -210,15 +224,22 @@ public final class FieldQueries {
         if (field.getKind().isNumeric()) {
             return NumericRange.resolve(field, bounds, context.getNowMillis()).toQuery(context, field);
         }
-        // Comparing the digits of a number as text would add false matches to those of its numeric variant.
-        if (bounds.isNumeric()
-                && context.getView().getFieldVariants(field.getName()).size() > 1) {
+        // Comparing a number or a date with text that only shares its path would add false matches.
+        if (isSecondaryText(context, field) && (bounds.isNumeric() || bounds.isDate())) {
             return Queries.NONE;
         }
         BytesRef lower = encodeBound(context, field, bounds.lower());
         BytesRef upper = encodeBound(context, field, bounds.upper());
         return new BudgetedTermsQuery(
                 field.newTermRangeQuery(lower, upper, bounds.includesLower(), bounds.includesUpper()), context);
+    }
+
+    private static boolean isSecondaryText(QueryContext context, SearchField field) {
+        if (field.isUntyped() || field.getMapping().equals(KeyedFields.UNTYPED_TEXT)) {
+            return field.getKind() == FieldKind.TEXT;
+        }
+        List<FieldMapping> variants = context.getView().getCatalog().getVariants(field.getName());
+        return !variants.isEmpty() && variants.getFirst().kind().isNumeric();
     }
 
     private static @Nullable BytesRef encodeBound(QueryContext context, SearchField field, @Nullable JsonNode bound) {

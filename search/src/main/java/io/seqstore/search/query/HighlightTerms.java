@@ -77,9 +77,15 @@ public final class HighlightTerms {
     }
 
     public HighlightTerms selectField(SearchField field) {
-        String indexedName = field.getMapping().getIndexedName();
         HighlightTerms selection = new HighlightTerms();
-        clauses.stream().filter(clause -> clause.field.equals(indexedName)).forEach(selection.clauses::add);
+        for (Clause clause : clauses) {
+            if (clause.field.equals(field.getIndexedName())) {
+                List<Predicate<BytesRef>> matchers = clause.terms.stream()
+                        .<Predicate<BytesRef>>map(matcher -> term -> matcher.test(field.toIndexedTerm(term)))
+                        .toList();
+                selection.clauses.add(new Clause(clause.field, matchers, clause.positions, clause.slop));
+            }
+        }
         return selection;
     }
 

@@ -58,6 +58,9 @@ record NumericRange(long lower, long upper) {
             return Queries.NONE;
         }
         Query query = field.newLongRangeQuery(lower, upper);
+        if (field.isUntyped()) {
+            return query;
+        }
         try {
             for (LeafReaderContext segment :
                     context.getSearcher().getLeafContexts().reversed()) {

@@ -7,7 +7,9 @@ import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -127,11 +129,18 @@ public final class QueryContext implements AutoCloseable {
 
     /** Returns the fields that match a pattern. A name without a wildcard is returned even if it is unmapped. */
     public List<String> expandFieldPattern(String pattern) {
-        return Wildcards.isPattern(pattern)
-                ? view.getCatalog().getFieldNames().stream()
-                        .filter(name -> Wildcards.matches(pattern, name))
-                        .toList()
-                : List.of(pattern);
+        if (!Wildcards.isPattern(pattern)) {
+            return List.of(pattern);
+        }
+        Set<String> names = new LinkedHashSet<>(view.getFields().expandPattern(pattern));
+        int maxNameCount = names.size() + Queries.MAX_CLAUSE_COUNT;
+        view.getFields().forEachKeyedName(pattern, name -> {
+            if (names.add(name) && names.size() > maxNameCount) {
+                throw StoreException.ofIllegalArgument("field pattern [" + pattern + "] matches more than ["
+                        + Queries.MAX_CLAUSE_COUNT + "] flattened keys or fields past the field limit");
+            }
+        });
+        return List.copyOf(names);
     }
 
     /** Throws {@code error} for an explicitly mapped field. For a dynamic one, see {@link FieldErrors}. */

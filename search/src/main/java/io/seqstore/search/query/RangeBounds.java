@@ -2,6 +2,7 @@ package io.seqstore.search.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.ZoneId;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ record RangeBounds(
         boolean includesUpper,
         @Nullable String datePattern,
         ZoneId zone) {
+    private static final Pattern DATE_START = Pattern.compile("now($|[-+/])|\\d{4}[-/]\\d\\d");
+
     static RangeBounds parse(JsonFields fields) {
         JsonNode lower = fields.getScalar("from");
         JsonNode upper = fields.getScalar("to");
@@ -34,6 +37,14 @@ record RangeBounds(
 
     static RangeBounds ofValue(JsonNode value, ZoneId zone) {
         return new RangeBounds(value, true, value, true, null, zone);
+    }
+
+    /** Returns whether the bounds look like ISO dates or date math, or have a format. */
+    boolean isDate() {
+        return datePattern != null
+                || Stream.of(lower, upper)
+                        .allMatch(bound -> bound == null
+                                || DATE_START.matcher(bound.asText()).lookingAt());
     }
 
     boolean isNumeric() {

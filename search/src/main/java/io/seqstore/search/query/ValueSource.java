@@ -70,6 +70,11 @@ public final class ValueSource {
     }
 
     private static StoreException createTypeError(SearchField field, @Nullable String aggregationType) {
+        if (field.isUntyped()) {
+            return StoreException.ofIllegalArgument("Field [" + field.getName()
+                    + "] is past [index.mapping.total_fields.limit], so it has no type for sorting or aggregations;"
+                    + " raise the limit or map the field");
+        }
         return StoreException.ofIllegalArgument(
                 "Field [" + field.getName() + "] of type [" + field.getMapping().typeName() + "] "
                         + (field.getMapping().isAggregatable()

@@ -24,9 +24,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueryPhaseTest extends LocalSearchTestBase {
     @Test
     void combinesShardsWhoseDynamicTypesDiffer() throws IOException {
-        addShard("{'value':1}", "{'value':2.5}");
+        addShard("{'value':2.5}", "{'value':1}");
         addShard("{'value':1.0}");
-        addShard("{'value':'unknown'}", "{'value':4}");
+        addShard("{'value':4}", "{'value':'unknown'}");
         addShard("{'other':1}");
         assertThat(runAggregation("null", "{'sum':{'field':'value'}}")
                         .get("value")
@@ -341,7 +341,7 @@ class QueryPhaseTest extends LocalSearchTestBase {
 
     @Test
     void continuesACompositeAcrossShardsWhoseTypesDiffer() throws IOException {
-        addShard("{'value':1}", "{'value':2.5}");
+        addShard("{'value':2.5}", "{'value':1}");
         addShard("{'value':false}", "{'value':true}");
         assertThat(runAggregation("null", createComposite("1")).get("buckets"))
                 .extracting(bucket -> bucket.at("/key/key").asText())

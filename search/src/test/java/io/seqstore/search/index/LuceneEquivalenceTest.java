@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.seqstore.search.index.document.OperationParser;
+import io.seqstore.search.index.document.TypeSelector;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,8 +70,11 @@ class LuceneEquivalenceTest {
     private static DirectoryReader indexWithLucene(MemoryOperationSource history) throws IOException {
         LuceneDocumentSink sink = new LuceneDocumentSink(new ByteBuffersDirectory(), 256 << 20);
         sink.getWriter().getConfig().setMergePolicy(new LogDocMergePolicy());
-        OperationParser parser =
-                new OperationParser(history::getRules, List.of(), List.of(), sink, sink::deleteDocument);
+        OperationParser parser = new OperationParser(
+                history::getMapping,
+                new TypeSelector(new DynamicFieldsBuilder(history.getCatalog()), true),
+                sink,
+                sink::deleteDocument);
         new OperationCursor(history, 0, history.getMaxSeqNo()).parseRemainingOperations(parser);
         sink.getWriter().forceMerge(1);
         return DirectoryReader.open(sink.getWriter());
@@ -82,7 +87,7 @@ class LuceneEquivalenceTest {
                 view.getReader(),
                 view.getField("_seq_no").getMapping().getIndexedName());
         List<Query> queries = new ArrayList<>();
-        for (String name : view.getCatalog().getFieldNames()) {
+        for (String name : view.getCatalog().listFieldNames()) {
             SearchField field = view.getField(name);
             String indexedName = field.getMapping().getIndexedName();
             queries.add(field.newExistsQuery());

@@ -8,8 +8,10 @@ import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
-import io.seqstore.search.mapping.DynamicField;
-import io.seqstore.search.mapping.IndexingRules;
+import io.seqstore.search.mapping.DynamicFields;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.ArrayList;
@@ -28,11 +30,13 @@ public final class MemoryOperationSource implements OperationSource {
 
     private record Entry(Operation operation, String source, int mappingVersion) {}
 
-    private final List<IndexingRules> rules = new ArrayList<>();
+    private final List<Mapping> mappings = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, Long> liveSeqNos = new HashMap<>();
     private final Set<Long> droppedSeqNos = new HashSet<>();
-    private List<DynamicField> recordedFields = List.of();
+    private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
+    private int fieldLimit = FIELD_LIMIT;
+    private boolean hasQuorum = true;
     private long maxAvailableMappingVersion = Long.MAX_VALUE;
 
     public MemoryOperationSource(String mappingJson) {
@@ -40,11 +44,22 @@ public final class MemoryOperationSource implements OperationSource {
     }
 
     public void addMapping(Mapping mapping) {
-        addRules(new IndexingRules(mapping, FIELD_LIMIT, false));
+        mappings.add(mapping);
+        setDynamicFields(catalog.getDynamicFields());
     }
 
-    public void addRules(IndexingRules newRules) {
-        rules.add(newRules);
+    public void setFieldLimit(int limit) {
+        fieldLimit = limit;
+        setDynamicFields(catalog.getDynamicFields());
+    }
+
+    public void setDynamicFields(DynamicFields fields) {
+        catalog = new FieldCatalog(mappings.getLast(), fields, fieldLimit);
+    }
+
+    /** Without a quorum, no field is decided. */
+    public void setQuorum(boolean available) {
+        hasQuorum = available;
     }
 
     /** Makes later versions fail, as on a node whose metadata trails its history. */
@@ -52,9 +67,8 @@ public final class MemoryOperationSource implements OperationSource {
         maxAvailableMappingVersion = mappingVersion;
     }
 
-    /** Drops every superseded version and tombstone, and records {@code fields} as compaction does. */
-    public void compactHistory(List<DynamicField> fields) {
-        recordedFields = fields;
+    /** Drops every superseded version and tombstone. */
+    public void compactHistory() {
         entries.forEach(entry -> droppedSeqNos.add(entry.operation.seqNo()));
         liveSeqNos.values().forEach(droppedSeqNos::remove);
     }
@@ -73,7 +87,7 @@ public final class MemoryOperationSource implements OperationSource {
                 previousSeqNo == null ? Operation.NO_SEQ_NO : previousSeqNo,
                 new RequestId(0, 0),
                 0);
-        entries.add(new Entry(operation, source == null ? "" : source, rules.size() - 1));
+        entries.add(new Entry(operation, source == null ? "" : source, mappings.size() - 1));
         return seqNo;
     }
 
@@ -132,25 +146,29 @@ public final class MemoryOperationSource implements OperationSource {
     }
 
     @Override
-    public IndexingRules getRules(long mappingVersion) {
+    public Mapping getMapping(long mappingVersion) {
         if (mappingVersion > maxAvailableMappingVersion) {
             throw StoreException.ofUnavailableShard("mappingVersion=" + mappingVersion + " is unavailable");
         }
-        return rules.get((int) mappingVersion);
+        return mappings.get((int) mappingVersion);
     }
 
     @Override
-    public int getLowestFieldLimit() {
-        return rules.stream().mapToInt(IndexingRules::fieldLimit).min().orElseThrow();
+    public synchronized FieldCatalog getCatalog() {
+        return catalog;
     }
 
     @Override
-    public Mapping getLatestMapping() {
-        return rules.getLast().mapping();
+    public boolean canDecideFields() {
+        return hasQuorum;
     }
 
     @Override
-    public List<DynamicField> getRecordedFields() {
-        return recordedFields;
+    public synchronized void decideFields(List<FieldProposal> proposals) {
+        if (hasQuorum) {
+            DynamicFieldsBuilder fields = new DynamicFieldsBuilder(catalog);
+            proposals.forEach(fields::acceptProposal);
+            setDynamicFields(fields.build());
+        }
     }
 }

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.IndexingRules;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -36,8 +36,6 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardIndexTest {
     private final Random random = new Random(1);
@@ -117,22 +115,25 @@ class ShardIndexTest {
             for (int seqNo = 99; seqNo < 6_000; seqNo += 100) {
                 sequential.indexOperations(seqNo);
             }
+            List<String> expected = countDocumentsByField(sequential);
+            history.setDynamicFields(DynamicFields.EMPTY);
             parallel.indexOperations(history.getMaxSeqNo());
 
             assertThat(countDocumentsByField(parallel))
-                    .hasSize(MemoryOperationSource.FIELD_LIMIT)
-                    .isEqualTo(countDocumentsByField(sequential));
+                    .hasSizeGreaterThan(MemoryOperationSource.FIELD_LIMIT)
+                    .containsExactlyInAnyOrderElementsOf(expected);
         }
     }
 
     @Test
     void indexesAKnownFieldInEveryPartAfterTheLimitIsLowered() throws IOException {
         history.appendOperation("first", "{\"known\":1}");
-        history.addRules(new IndexingRules(Mapping.EMPTY, 0, false));
         for (int number = 1; number < 3_000; number++) {
             history.appendOperation("id" + number, "{\"known\":1}");
         }
         try (ShardIndex index = openIndex("copy")) {
+            index.indexOperations(0);
+            history.setFieldLimit(0);
             index.indexOperations(history.getMaxSeqNo(), 4, List.of());
 
             assertThat(countDocumentsByField(index)).containsExactly("known#long=3000");
@@ -148,7 +149,7 @@ class ShardIndexTest {
         try (ShardIndex index = openIndex("copy")) {
             assertThatThrownBy(() -> index.indexOperations(lastSeqNo)).hasMessageContaining("mappingVersion=1");
             assertThat(listFiles("copy")).isEmpty();
-            assertThatThrownBy(() -> index.buildRange(new RangeRequest(0, lastSeqNo, List.of())))
+            assertThatThrownBy(() -> index.buildRange(new RangeRequest(0, lastSeqNo)))
                     .hasMessageContaining("mappingVersion=1");
             assertThat(listFiles("copy")).isEmpty();
 
@@ -158,9 +159,8 @@ class ShardIndexTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void rebuildsTheSameFieldsFromCompactedHistory(boolean singleShard) throws IOException {
+    @Test
+    void rebuildsTheSameFieldsFromCompactedHistory() throws IOException {
         Mapping mapping = Mapping.parse("""
                 {"dynamic_templates":[{"a":{"match":"*1","mapping":{"enabled":false}}},
                   {"b":{"match":"*2","match_mapping_type":"object","mapping":{"type":"nested"}}},
@@ -171,7 +171,8 @@ class ShardIndexTest {
             for (int number = 0; number < 6_000; number++) {
                 if (number % 100 == 0) {
                     original.indexOperations(history.getMaxSeqNo());
-                    history.addRules(new IndexingRules(mapping, number / 40 + random.nextInt(20), singleShard));
+                    history.addMapping(mapping);
+                    history.setFieldLimit(number / 40 + random.nextInt(20));
                 }
                 history.appendOperation(
                         "id" + random.nextInt(3_000),
@@ -180,10 +181,15 @@ class ShardIndexTest {
             }
             original.indexOperations(history.getMaxSeqNo());
 
-            history.compactHistory(original.getDynamicFields());
+            while (original.getMerger().needsReindexing() || !isSettled(original)) {
+                original.getMerger().reindexSegment();
+            }
+            DynamicFields fields = history.getCatalog().getDynamicFields();
+
+            history.compactHistory();
             rebuilt.indexOperations(history.getMaxSeqNo());
 
-            assertThat(rebuilt.getDynamicFields()).isEqualTo(original.getDynamicFields());
+            assertThat(history.getCatalog().getDynamicFields().getFields()).isEqualTo(fields.getFields());
             assertThat(countDocumentsByField(rebuilt))
                     .hasSizeGreaterThan(100)
                     .isEqualTo(countDocumentsByField(original));
@@ -373,6 +379,12 @@ class ShardIndexTest {
         return new ShardIndex(directory.resolve(name), history, new IndexResources(1 << 20, ForkJoinPool.commonPool()));
     }
 
+    private static boolean isSettled(ShardIndex index) {
+        try (SearchView view = index.acquireView()) {
+            return view.getFields().unsettledSegments().isEmpty();
+        }
+    }
+
     private static boolean importRange(ExportedSegments<IndexedRange> sealed, ShardIndex replica) throws IOException {
         WireWriter offer = new WireWriter();
         sealed.getDescription().writeTo(offer);
@@ -428,7 +440,7 @@ class ShardIndexTest {
     private static List<String> countDocumentsByField(ShardIndex index) throws IOException {
         List<String> counts = new ArrayList<>();
         try (SearchView view = index.acquireView()) {
-            for (FieldMapping field : view.getCatalog().getDynamicFields()) {
+            for (FieldMapping field : view.getCatalog().getDynamicFields().listVariants()) {
                 if (field.isSearchable()) {
                     counts.add(field.getIndexedName() + "="
                             + view.getSearcher().count(new SearchField(field).newExistsQuery()));

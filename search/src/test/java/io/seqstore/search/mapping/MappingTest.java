@@ -60,7 +60,10 @@ class MappingTest {
     @Test
     void resolvesAliasesAndOrdersVariants() {
         Mapping mapping = MAPPING.merge(readJson("{'properties':{'c':{'type':'alias','path':'a.b'}}}"));
-        FieldCatalog catalog = new FieldCatalog(mapping, List.of(FieldCatalog.createField("a.b", "long")));
+        FieldCatalog catalog = new FieldCatalog(
+                mapping,
+                new DynamicFields(List.of(DynamicField.of(List.of(FieldCatalog.createField("a.b", "long"))))),
+                1000);
 
         assertThat(catalog.getVariants("c"))
                 .extracting(FieldMapping::getIndexedName)

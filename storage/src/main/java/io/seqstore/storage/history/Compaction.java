@@ -36,7 +36,6 @@ public final class Compaction {
     private final FileSet input;
     private final long limitSeqNo;
     private final long expiredTombstoneSeqNo;
-    private final byte[] derivedSummary;
     private final Runnable cancellationCheck;
     private final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
     private final List<Segment> outputSegments = new ArrayList<>();
@@ -49,16 +48,10 @@ public final class Compaction {
      * @param expiredTombstoneSeqNo later tombstones keep their id entries, which reject writes with older versions
      * @param cancellationCheck called often; it throws to abandon the work
      */
-    public Compaction(
-            FileSet input,
-            long limitSeqNo,
-            long expiredTombstoneSeqNo,
-            byte[] derivedSummary,
-            Runnable cancellationCheck) {
+    public Compaction(FileSet input, long limitSeqNo, long expiredTombstoneSeqNo, Runnable cancellationCheck) {
         this.input = input;
         this.limitSeqNo = limitSeqNo;
         this.expiredTombstoneSeqNo = expiredTombstoneSeqNo;
-        this.derivedSummary = derivedSummary;
         this.cancellationCheck = cancellationCheck;
     }
 
@@ -140,7 +133,7 @@ public final class Compaction {
                 limitSeqNo,
                 Math.max(input.unreplayableSeqNo(), droppedSeqNos.last()),
                 Math.max(input.forgottenRequestMillis(), forgottenRequestMillis),
-                derivedSummary);
+                input.derivedSummary());
     }
 
     private void rewriteSegments(List<Segment> segments, CopyDirectory directory, int segmentBytes) throws IOException {

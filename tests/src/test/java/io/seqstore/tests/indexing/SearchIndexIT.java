@@ -122,7 +122,7 @@ class SearchIndexIT {
             JsonNode response = searchNode(nodeName, """
                     {"aggs":{"value":{"sum":{"field":"value"}},"late":{"sum":{"field":"late"}}}}""");
             assertThat(response.at("/aggregations/value/value").asDouble()).isEqualTo(4.5);
-            assertThat(response.at("/aggregations/late/value").asDouble()).isEqualTo(10);
+            assertThat(response.at("/aggregations/late/value").asDouble()).isEqualTo(11);
         }
     }
 

@@ -8,8 +8,10 @@ import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.search.index.OperationSource;
-import io.seqstore.search.mapping.DynamicField;
-import io.seqstore.search.mapping.IndexingRules;
+import io.seqstore.search.mapping.DynamicFields;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ final class Corpus implements OperationSource {
 
     private final List<Batch> batches = new ArrayList<>();
     private final Mapping mapping;
+    private DynamicFields dynamicFields = DynamicFields.EMPTY;
     private long documentCount;
 
     Corpus(Stream<String> sources, Mapping mapping) {
@@ -70,22 +73,24 @@ final class Corpus implements OperationSource {
     }
 
     @Override
-    public IndexingRules getRules(long mappingVersion) {
-        return new IndexingRules(mapping, 1000, false);
-    }
-
-    @Override
-    public int getLowestFieldLimit() {
-        return getRules(0).fieldLimit();
-    }
-
-    @Override
-    public Mapping getLatestMapping() {
+    public Mapping getMapping(long mappingVersion) {
         return mapping;
     }
 
     @Override
-    public List<DynamicField> getRecordedFields() {
-        return List.of();
+    public synchronized FieldCatalog getCatalog() {
+        return new FieldCatalog(mapping, dynamicFields, 1000);
+    }
+
+    @Override
+    public boolean canDecideFields() {
+        return true;
+    }
+
+    @Override
+    public synchronized void decideFields(List<FieldProposal> proposals) {
+        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(getCatalog());
+        proposals.forEach(fields::acceptProposal);
+        dynamicFields = fields.build();
     }
 }

@@ -3,9 +3,10 @@ package io.seqstore.benchmarks.experiments.indexing;
 import io.seqstore.search.index.OperationCursor;
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.document.OperationParser;
+import io.seqstore.search.index.document.TypeSelector;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
@@ -35,7 +36,11 @@ abstract class LuceneDesign implements IndexDesign {
     abstract void addRange(long firstSeqNo, long lastSeqNo) throws IOException;
 
     final void parseRange(long firstSeqNo, long lastSeqNo, DocumentSink sink) {
-        OperationParser parser = new OperationParser(corpus::getRules, List.of(), List.of(), sink, _ -> {});
+        OperationParser parser = new OperationParser(
+                corpus::getMapping,
+                new TypeSelector(new DynamicFieldsBuilder(corpus.getCatalog()), true),
+                sink,
+                _ -> {});
         new OperationCursor(corpus, firstSeqNo, lastSeqNo).parseRemainingOperations(parser);
     }
 

@@ -2,7 +2,7 @@ package io.seqstore.search.index.document;
 
 import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.IndexingRules;
+import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.ObjectMode;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,13 +19,13 @@ final class DocumentParser {
     private final boolean enabled;
     private final List<Constant> constants = new ArrayList<>();
 
-    DocumentParser(IndexingRules rules, DynamicFields dynamicFields, DocumentSink sink) {
-        resolver = new PathResolver(rules, dynamicFields, sink);
-        enabled = rules.mapping().getObjectMode("") != ObjectMode.DISABLED;
-        for (FieldMapping field : rules.mapping().getFields()) {
+    DocumentParser(Mapping mapping, TypeSelector types, DocumentSink sink) {
+        resolver = new PathResolver(mapping, types, sink);
+        enabled = mapping.getObjectMode("") != ObjectMode.DISABLED;
+        for (FieldMapping field : mapping.getFields()) {
             String value = field.getConstantValue();
             if (value != null) {
-                constants.add(new Constant(new ValueEncoder(field, true, sink), JsonScalar.ofString(value)));
+                constants.add(new Constant(new ValueEncoder(field, sink), JsonScalar.ofString(value)));
             }
         }
     }

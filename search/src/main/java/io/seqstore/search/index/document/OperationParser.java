@@ -4,10 +4,8 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceReader;
-import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.IndexingRules;
-import java.util.List;
+import io.seqstore.search.mapping.Mapping;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * and the constructor's arguments, and no valid JSON object makes it fail. Not thread-safe.
  */
 public final class OperationParser {
-    private final LongFunction<IndexingRules> rules;
-    private final DynamicFields dynamicFields;
+    private final LongFunction<Mapping> mappings;
+    private final TypeSelector types;
     private final DocumentSink sink;
     private final LongConsumer seqNos;
     private final LongConsumer deletions;
@@ -28,23 +26,17 @@ public final class OperationParser {
     private long mappingVersion;
 
     /**
-     * @param rules returns the rules of a mapping version
-     * @param initialFields the dynamic fields that earlier operations introduced
-     * @param recordedFields the first dynamic fields of the shard, including all whose operations no longer exist
+     * @param mappings returns the mapping of a mapping version
      * @param deletions receives the sequence number of each version that an operation supersedes
      */
     public OperationParser(
-            LongFunction<IndexingRules> rules,
-            List<DynamicField> initialFields,
-            List<DynamicField> recordedFields,
-            DocumentSink sink,
-            LongConsumer deletions) {
+            LongFunction<Mapping> mappings, TypeSelector types, DocumentSink sink, LongConsumer deletions) {
         this.deletions = deletions;
-        this.rules = rules;
+        this.mappings = mappings;
         this.sink = sink;
-        dynamicFields = new DynamicFields(initialFields, recordedFields);
+        this.types = types;
         seqNos = sink.getLongConsumer(FieldCatalog.SEQ_NO);
-        routings = new ValueEncoder(FieldCatalog.ROUTING, true, sink);
+        routings = new ValueEncoder(FieldCatalog.ROUTING, sink);
     }
 
     public void parseOperation(Batch batch, int index) {
@@ -55,10 +47,10 @@ public final class OperationParser {
         if (batch.getType(index) == OperationType.DELETE) {
             return;
         }
-        dynamicFields.startOperation(batch.getSeqNo(index));
+        types.startOperation(batch.getRequestId(index).getTimestampMillis());
         if (documentParser == null || mappingVersion != batch.getMappingVersion()) {
             mappingVersion = batch.getMappingVersion();
-            documentParser = new DocumentParser(rules.apply(mappingVersion), dynamicFields, sink);
+            documentParser = new DocumentParser(mappings.apply(mappingVersion), types, sink);
         }
         if (documentParser.isEnabled()) {
             sourceReader.seek(batch, index);
@@ -71,10 +63,5 @@ public final class OperationParser {
         }
         seqNos.accept(batch.getSeqNo(index));
         sink.finishDocument();
-    }
-
-    /** Returns the initial dynamic fields, followed by those that the parsed operations introduced. */
-    public List<DynamicField> getDynamicFields() {
-        return dynamicFields.getFields();
     }
 }

@@ -2,13 +2,11 @@ package io.seqstore.search.index.document;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.seqstore.common.wire.LittleEndian;
-import io.seqstore.search.index.document.JsonScalar.ScalarType;
+import io.seqstore.search.mapping.DynamicRules.ValueType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +17,8 @@ final class PathNode {
         EXPLICIT,
         /** Unmapped: a scalar becomes a dynamic field. */
         DYNAMIC,
+        /** Below a flattened field: a scalar is a keyword that needs no field of its own. */
+        FLATTENED_KEY,
         /** A scalar is reported in {@code _ignored}; an object's members are resolved on their own. */
         OBJECT,
         /** Any value is reported in {@code _ignored}. */
@@ -31,8 +31,7 @@ final class PathNode {
     final boolean hasBlankName;
     final Map<BytesRef, PathNode> children = new HashMap<>();
 
-    /** The value types that are known to add no dynamic variant. */
-    final Set<ScalarType> exhaustedTypes = EnumSet.of(ScalarType.NULL);
+    final Map<ValueType, ValueIndexer.Fallback> fallbacks = new HashMap<>();
 
     /** The usual encoding of the name: quoted, and followed by a colon. */
     final byte[] key;
@@ -49,10 +48,12 @@ final class PathNode {
     /** Whether no dynamic template applies to an object at this path. */
     boolean plainObject;
 
-    /** The number of dynamic fields when {@link #variants} was last found to be complete. */
-    int knownFieldCount = -1;
+    boolean hiddenByNesting;
 
-    ValueEncoder[] variants = {};
+    /** For the type of the path, if it has one. */
+    @Nullable
+    ValueEncoder encoder;
+
     String[] copyTargets = {};
 
     @Nullable
@@ -60,6 +61,8 @@ final class PathNode {
 
     @Nullable
     PathNode predictedSibling;
+
+    private @Nullable JsonScalar pathValue;
 
     PathNode(String path, String name) {
         this.path = path;
@@ -79,9 +82,17 @@ final class PathNode {
         secondKeyMask = LittleEndian.getLong(words, Long.BYTES);
     }
 
+    JsonScalar getPathValue() {
+        if (pathValue == null) {
+            pathValue = JsonScalar.ofString(path);
+        }
+        return pathValue;
+    }
+
     boolean acceptsObjects() {
         return role == Role.OBJECT
                 || role == Role.DYNAMIC
-                || (role == Role.EXPLICIT && variants[0].field.isFlattened());
+                || role == Role.FLATTENED_KEY
+                || (encoder != null && encoder.field.isFlattened());
     }
 }

@@ -30,7 +30,6 @@ final class ValueEncoder {
     private final LongConsumer longs;
     private final BytesConsumer strings;
     private final boolean coercing;
-    private final boolean truncating;
     private final boolean lowercased;
     private final boolean isoTimestamps;
     private final @Nullable JsonScalar nullValue;
@@ -40,11 +39,8 @@ final class ValueEncoder {
     private final long maximum;
     private final IsoTimestampParser timestampParser = new IsoTimestampParser();
 
-    /**
-     * @param fixedType whether an integer field drops a fraction; otherwise it declines the value
-     * @param sink null to validate values without indexing them
-     */
-    ValueEncoder(FieldMapping field, boolean fixedType, @Nullable DocumentSink sink) {
+    /** @param sink null to validate values without indexing them */
+    ValueEncoder(FieldMapping field, @Nullable DocumentSink sink) {
         this.field = field;
         kind = field.isSearchable() ? field.kind() : FieldKind.UNINDEXED;
         longs = sink != null && kind.isNumeric() ? sink.getLongConsumer(field) : _ -> {};
@@ -55,7 +51,6 @@ final class ValueEncoder {
         nullValue = nullText == null ? null : JsonScalar.ofString(nullText);
         constantValue = field.getConstantValue();
         coercing = field.isCoercing();
-        truncating = coercing && fixedType;
         lowercased = field.isLowercased();
         isoTimestamps = field.dateFormat().prefersIsoTimestamps();
         ignoreAbove = Math.min(field.getIgnoreAbove(), IndexWriter.MAX_TERM_LENGTH);
@@ -67,7 +62,7 @@ final class ValueEncoder {
         };
         minimum = -maximum - 1;
         multiFields = field.multiFields().stream()
-                .map(multiField -> new ValueEncoder(multiField, true, sink))
+                .map(multiField -> new ValueEncoder(multiField, sink))
                 .toArray(ValueEncoder[]::new);
     }
 
@@ -149,7 +144,7 @@ final class ValueEncoder {
             longs.accept(NumericUtils.doubleToSortableLong(number));
             return true;
         }
-        if (!truncating && number != Math.rint(number)) {
+        if (!coercing && number != Math.rint(number)) {
             return false;
         }
         if (kind == FieldKind.LONG && Math.abs(number) < 0x1p52) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.NumericDocValues;
@@ -76,6 +77,15 @@ public final class SegmentLeaf extends PlainLeafReader {
             }
         }
         return Arrays.copyOf(documents, count);
+    }
+
+    /** Returns the sequence numbers of the live documents, in ascending order. */
+    public long[] readLiveSeqNos() {
+        ColumnReader seqNos = new ColumnReader(segment.data, getSeqNoColumn());
+        return IntStream.range(0, maxDoc())
+                .filter(document -> liveDocuments == null || liveDocuments.get(document))
+                .mapToLong(seqNos::getValue)
+                .toArray();
     }
 
     /** Returns the documents that are not live in {@code others}, all of whose live documents this segment must have. */

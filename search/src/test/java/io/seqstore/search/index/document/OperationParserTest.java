@@ -11,9 +11,11 @@ import io.seqstore.common.Json;
 import io.seqstore.search.index.MemoryOperationSource;
 import io.seqstore.search.index.OperationCursor;
 import io.seqstore.search.mapping.DateFormat;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.IpAddresses;
+import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.time.Instant;
@@ -56,7 +58,7 @@ class OperationParserTest {
             'type':'constant_keyword','value':'x' | 'y' | _ignored=a a#keyword=x
             'type':'nested' | [{'b':1}] | ``
             'type':'nested','include_in_parent':true | [{'b':1}] | a.b#long=1
-            'type':'flattened' | {'b':{'c':1}} | a.b.c#keyword=1 a#keyword=1
+            'type':'flattened' | {'b':{'c':1}} | _keyed_values#keyword=1 _flattened_paths#keyword=a.b.c a#keyword=1
             'type':'geo_point' | {'lat':1,'lon':2} | ``
             'type':'object' | [1,{'b':2}] | _ignored=a a.b#long=2
             'enabled':false | [1,{'b':2}] | ``
@@ -70,15 +72,17 @@ class OperationParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {} | {'a':[1,'2',2.5,'x']} | a#long=1 a#long=2 a#float=2.5 a#text=x a.keyword#keyword=x
-            {} | {'a':['x',1]} | a#text=x a.keyword#keyword=x a#text=1 a.keyword#keyword=1 a#long=1
+            {} | {'a':[1,'2',2.5,'x']} | a#long=1 a#long=2 a#long=2 a#text=x a.keyword#keyword=x
+            {} | {'a':['x',1]} | a#text=x a.keyword#keyword=x a#text=1 a.keyword#keyword=1
             {} | {'a':'1970/01/02','b':'1970'} | a#date=86400000 b#text=1970 b.keyword#keyword=1970
             {} | {'a.b':1,'a':{'b':'2'},'a':true} | a.b#long=1 a.b#long=2 a#boolean=1
             {} | {'_seq_no':5,'a':{},'b':[[],null]} | _ignored=_seq_no
-            {} | {'a':['x',1,'7']} | a#text=x a.keyword#keyword=x a#text=1 a.keyword#keyword=1 a#long=1 a#text=7 a.keyword#keyword=7 a#long=7
-            {} | {'a':[1,'2.5']} | a#long=1 a#float=2.5
+            {} | {'a':['x',1,'7']} | a#text=x a.keyword#keyword=x a#text=1 a.keyword#keyword=1 a#text=7 a.keyword#keyword=7
+            {} | {'a':[1,'2.5']} | a#long=1 a#long=2
+            {} | {'a':[1,true,1e30,1e999]} | a#long=1 a#boolean=1 a#float=1.0000000150474662E30 a#text=1e999 a.keyword#keyword=1e999
+            {'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'keyword','null_value':'n'}}}]} | {'a':null,'b':null} | a#keyword=n
             {'dynamic_templates':[{'t':{'match':'a*','mapping':{'enabled':false}}}]} | {'a':{'b':1},'ab.c':1,'ac':1,'b':1} | b#long=1
-            {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'type':'flattened'}}}]} | {'a':{'b':{'c':1}}} | a.b.c#keyword=1 a#keyword=1
+            {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'type':'flattened'}}}]} | {'a':{'b':{'c':1}}} | _keyed_values#keyword=1 _flattened_paths#keyword=a.b.c a#keyword=1
             {'enabled':false} | {'a':1} | ``
             {'date_detection':false,'numeric_detection':true} | {'a':'12'} | a#long=12
             {'dynamic_templates':[{'t':{'path_match':'a.*','unmatch':'c','mapping':{'type':'keyword'}}}]} | {'a':{'b':1,'c':2}} | a.b#keyword=1 a.c#long=2
@@ -88,15 +92,15 @@ class OperationParserTest {
     }
 
     @Test
-    void ignoresFieldsPastTheLimit() {
+    void indexesFieldsPastTheLimitAsUntyped() {
         String source = IntStream.range(0, 100_000)
                 .mapToObj(index -> "'f" + index + "':1")
                 .collect(Collectors.joining(",", "{", "}"));
 
         List<String> values = parseQuoted("{}", source, "{'f99999':2,'f0':3}");
 
-        assertThat(values).hasSize(2_002).endsWith("_ignored=f99999", "f0#long=3");
-        assertThat(values.subList(999, 1001)).containsExactly("f999#long=1", "_ignored=f1000");
+        assertThat(values).hasSize(1_000 + 3 * 99_001 + 1).endsWith("_untyped#text=2", "f0#long=3");
+        assertThat(values.subList(999, 1001)).containsExactly("f999#long=1", "_untyped#keyword=f1000");
     }
 
     @Test
@@ -216,7 +220,11 @@ class OperationParserTest {
         sources.forEach(source -> history.appendOperation("id" + history.getMaxSeqNo(), source));
         RecordingSink sink = new RecordingSink(new ArrayList<>());
         new OperationCursor(history, 0, history.getMaxSeqNo())
-                .parseRemainingOperations(new OperationParser(history::getRules, List.of(), List.of(), sink, _ -> {}));
+                .parseRemainingOperations(new OperationParser(
+                        history::getMapping,
+                        new TypeSelector(new DynamicFieldsBuilder(history.getCatalog()), true),
+                        sink,
+                        _ -> {}));
         return sink.values.stream()
                 .filter(value -> !value.startsWith("_seq_no#"))
                 .map(value -> value.replace("_ignored#keyword", "_ignored"))
@@ -234,10 +242,11 @@ class OperationParserTest {
 
         @Override
         public BytesConsumer getBytesConsumer(FieldMapping field) {
+            int prefixBytes = field.name().equals("_keyed_values") ? KeyedFields.PREFIX_BYTES : 0;
             return (bytes, offset, length) -> values.add(field.getIndexedName() + "="
                     + (field.kind() == FieldKind.IP
                             ? IpAddresses.formatAddress(new BytesRef(bytes, offset, length))
-                            : new String(bytes, offset, length, UTF_8)));
+                            : new String(bytes, offset + prefixBytes, length - prefixBytes, UTF_8)));
         }
 
         @Override

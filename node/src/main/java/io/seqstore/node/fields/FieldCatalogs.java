@@ -1,0 +1,79 @@
+package io.seqstore.node.fields;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.fields.FieldEntries.IndexEntry;
+import io.seqstore.search.mapping.DynamicFields;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.Mapping;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the fields of an index from the cluster metadata. Thread-safe. */
+public final class FieldCatalogs {
+    private static final int MAX_CACHED_MAPPING_CHARACTERS = 8 << 20;
+
+    private record CachedCatalog(@Nullable IndexEntry entry, FieldCatalog catalog) {}
+
+    /** Keyed by JSON, so that the indices of one template share one parsed mapping. */
+    private static final LoadingCache<String, Mapping> MAPPINGS = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_MAPPING_CHARACTERS)
+            .weigher((String json, Mapping _) -> json.length())
+            .executor(Runnable::run)
+            .build(Mapping::parse);
+
+    /** Keyed by identity: an index record lives as long as some metadata version holds it. */
+    private static final Cache<IndexMetadata, CachedCatalog> CATALOGS = Caffeine.newBuilder()
+            .weakKeys()
+            .softValues()
+            .executor(Runnable::run)
+            .build();
+
+    private FieldCatalogs() {}
+
+    public static Mapping getMapping(IndexMetadata index, int mappingVersion) {
+        return MAPPINGS.get(index.mappings().get(mappingVersion).mappingJson());
+    }
+
+    /** Returns the same object for later versions of the metadata, until they change the index or its fields. */
+    @SuppressWarnings("ReferenceEquality") // Each version of an entry is parsed once.
+    public static FieldCatalog getCatalog(ClusterMetadata metadata, IndexMetadata index) {
+        IndexEntry entry = FieldEntries.findEntry(metadata, index.indexId());
+        CachedCatalog cached = CATALOGS.getIfPresent(index);
+        if (cached == null || cached.entry != entry) {
+            DynamicFields fields = entry == null || entry.upgrading()
+                    ? readRestoredFields(index)
+                    : FieldEntries.readFields(metadata, entry);
+            cached = new CachedCatalog(entry, createCatalog(index, fields));
+            CATALOGS.put(index, cached);
+        }
+        return cached.catalog;
+    }
+
+    /** Returns the metadata version that last changed the dynamic fields of the index, or 0. */
+    public static long getFieldsVersion(ClusterMetadata metadata, long indexId) {
+        return FieldEntries.INDEX_ENTRIES.getVersion(metadata, Long.toString(indexId));
+    }
+
+    /** Returns whether the index still has to take its dynamic fields from shards that release 0.1.0 wrote. */
+    public static boolean isUpgrading(ClusterMetadata metadata, long indexId) {
+        IndexEntry entry = FieldEntries.findEntry(metadata, indexId);
+        return entry != null && entry.upgrading();
+    }
+
+    private static DynamicFields readRestoredFields(IndexMetadata index) {
+        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(createCatalog(index, DynamicFields.EMPTY));
+        getMapping(index, 0).getRestoredFields().forEach(fields::addRecordedField);
+        return fields.build();
+    }
+
+    private static FieldCatalog createCatalog(IndexMetadata index, DynamicFields fields) {
+        return new FieldCatalog(
+                getMapping(index, index.getMappingVersion()),
+                fields,
+                index.mappings().getLast().fieldLimit());
+    }
+}

@@ -1,0 +1,65 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.read.Preference;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.search.query.SearchTask;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Finds a metadata version that has the dynamic fields of all writes that a search would see. Opening a view indexes them,
+ * which decides their fields. Thread-safe.
+ */
+final class FieldCollection implements ShardRunner.ShardOperation {
+    private final Peers peers;
+    private final AtomicLong metadataVersion = new AtomicLong();
+
+    FieldCollection(Peers peers) {
+        this.peers = peers;
+    }
+
+    /** Asks one copy of every shard. Blocks. */
+    long findMetadataVersion(Collection<IndexMetadata> indices, SearchTask task) throws InterruptedException {
+        ShardFanOut fanOut =
+                new ShardFanOut(
+                        peers, task, SearchMessage.LIST_FIELDS, Preference.DEFAULT, false, task.getRemainingTime()) {
+                    @Override
+                    void writeRequest(String nodeName, long contextId, WireWriter writer) {}
+
+                    @Override
+                    void readResponse(String nodeName, long contextId, List<ShardTarget> targets, WireReader reader) {
+                        metadataVersion.accumulateAndGet(reader.readVarLong(), Math::max);
+                    }
+                };
+        List<ShardTarget> targets = new ArrayList<>();
+        indices.forEach(index ->
+                index.getShardIds().forEach(shardId -> targets.add(new ShardTarget(targets.size(), shardId))));
+        fanOut.addTargets(targets);
+        List<ShardFailure> failures = fanOut.awaitResponses();
+        if (!failures.isEmpty()) {
+            throw failures.getFirst().error();
+        }
+        return metadataVersion.get();
+    }
+
+    @Override
+    public void processShard(int shardIndex, ShardView shard) {
+        shard.view().getFields().requireAllSettled();
+        metadataVersion.accumulateAndGet(
+                FieldCatalogs.getFieldsVersion(
+                        peers.getMetadata(), shard.index().indexId()),
+                Math::max);
+    }
+
+    @Override
+    public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+        return CompletableFuture.completedFuture(response.writeVarLong(metadataVersion.get()));
+    }
+}

@@ -1,0 +1,109 @@
+package io.seqstore.search.index;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.search.index.document.DocumentSink;
+import io.seqstore.search.index.document.OperationParser;
+import io.seqstore.search.index.document.TypeSelector;
+import io.seqstore.search.index.segment.IndexDirectory;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.FieldProposal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the undecided fields of a copy's operations without indexing them. Thread-safe. */
+public final class FieldScanner {
+    /** More than a copy leaves unindexed, unless it is rebuilding its index from operations whose fields are decided. */
+    private static final int MAX_OPERATION_COUNT = 300_000;
+
+    private static final DocumentSink DISCARDING_SINK = new DocumentSink() {
+        @Override
+        public LongConsumer getLongConsumer(FieldMapping field) {
+            return _ -> {};
+        }
+
+        @Override
+        public BytesConsumer getBytesConsumer(FieldMapping field) {
+            return (_, _, _) -> {};
+        }
+
+        @Override
+        public void finishDocument() {}
+    };
+
+    private final OperationSource source;
+
+    /** No operation up to this number has an undecided field. */
+    private long decidedSeqNo = -1;
+
+    private @Nullable List<FieldProposal> recordedFields;
+
+    public FieldScanner(OperationSource source) {
+        this.source = source;
+    }
+
+    /** Returns the proposals of the operations above {@code indexedSeqNo} and up to {@code lastSeqNo}. */
+    public synchronized List<FieldProposal> scanOperations(long indexedSeqNo, long lastSeqNo) {
+        long firstSeqNo = 1 + Math.max(Math.max(indexedSeqNo, decidedSeqNo), lastSeqNo - MAX_OPERATION_COUNT);
+        List<FieldProposal> proposals =
+                parseRange(new DynamicFieldsBuilder(source.getCatalog()), firstSeqNo, lastSeqNo);
+        if (proposals.isEmpty()) {
+            decidedSeqNo = Math.max(decidedSeqNo, lastSeqNo);
+        }
+        return proposals;
+    }
+
+    /**
+     * Returns the type that release 0.1.0 gave to each dynamic path of this shard. That release recorded them in the commit
+     * of the search index and, for the operations up to {@code compactedSeqNo}, in the {@code summary} of the history. The
+     * later operations are parsed.
+     */
+    public synchronized List<FieldProposal> readRecordedFields(
+            Path indexDirectory, byte[] summary, long compactedSeqNo, long lastSeqNo) {
+        if (recordedFields == null) {
+            DynamicFieldsBuilder fields = new DynamicFieldsBuilder(source.getCatalog());
+            if (summary.length > 0) {
+                addRecordedFields(new WireReader(summary), fields);
+            }
+            long coveredSeqNo = Math.max(compactedSeqNo, addCommittedFields(indexDirectory, fields));
+            recordedFields = parseRange(fields, coveredSeqNo + 1, lastSeqNo);
+        }
+        return recordedFields;
+    }
+
+    /** Returns the last operation that the commit covers, or -1 if there is no readable commit of release 0.1.0. */
+    private static long addCommittedFields(Path indexDirectory, DynamicFieldsBuilder fields) {
+        WireReader commit;
+        try {
+            commit = CommitFile.readVerifiedContent(new IndexDirectory(indexDirectory));
+        } catch (IOException | CorruptDataException _) {
+            // The commit only saves parsing the history.
+            return -1;
+        }
+        if (commit == null || commit.readInt() != CommitFile.SHARD_FIELDS_FORMAT_VERSION) {
+            return -1;
+        }
+        long maxSeqNo = commit.readLong();
+        addRecordedFields(commit, fields);
+        return maxSeqNo;
+    }
+
+    /** Reads a list of fields, each followed by the sequence number that introduced it. */
+    private static void addRecordedFields(WireReader reader, DynamicFieldsBuilder fields) {
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+            fields.addRecordedField(FieldMapping.readFrom(reader));
+            var _ = reader.readSignedVarLong();
+        }
+    }
+
+    private List<FieldProposal> parseRange(DynamicFieldsBuilder fields, long firstSeqNo, long lastSeqNo) {
+        new OperationCursor(source, firstSeqNo, lastSeqNo)
+                .parseRemainingOperations(new OperationParser(
+                        source::getMapping, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {}));
+        return fields.getProposals();
+    }
+}

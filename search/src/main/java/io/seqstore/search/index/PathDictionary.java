@@ -1,0 +1,77 @@
+package io.seqstore.search.index;
+
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.KeyedFields;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+
+/** The terms of one of the {@link KeyedFields} in some segments, those of deleted documents included. */
+record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
+    static PathDictionary ofUntypedPaths(List<SegmentLeaf> segments) {
+        return new PathDictionary(segments, KeyedFields.UNTYPED_PATHS);
+    }
+
+    boolean hasPath(String path) {
+        BytesRef term = new BytesRef(path);
+        return searchTerms(term, terms -> terms.term().equals(term));
+    }
+
+    boolean hasPrefix(String prefix) {
+        return hasPrefix(new BytesRef(prefix));
+    }
+
+    boolean hasPrefix(BytesRef prefix) {
+        return searchTerms(prefix, terms -> StringHelper.startsWith(terms.term(), prefix));
+    }
+
+    /** Passes each path with {@code prefix}, once per segment that has it, until {@code predicate} accepts one. */
+    boolean anyPathMatches(String prefix, Predicate<String> predicate) {
+        BytesRef start = new BytesRef(prefix);
+        return searchTerms(start, terms -> {
+            for (BytesRef term = terms.term();
+                    term != null && StringHelper.startsWith(term, start);
+                    term = terms.next()) {
+                if (predicate.test(term.utf8ToString())) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    void forEachPath(String prefix, Consumer<String> consumer) {
+        var _ = anyPathMatches(prefix, path -> {
+            consumer.accept(path);
+            return false;
+        });
+    }
+
+    private interface TermsPredicate {
+        boolean test(TermsEnum terms) throws IOException;
+    }
+
+    /** Returns whether {@code predicate} accepts the terms of some segment, positioned at or after {@code start}. */
+    private boolean searchTerms(BytesRef start, TermsPredicate predicate) {
+        String name = field.getIndexedName();
+        try {
+            for (SegmentLeaf segment : segments) {
+                Terms terms = segment.terms(name);
+                TermsEnum iterator = terms == null ? TermsEnum.EMPTY : terms.iterator();
+                if (iterator.seekCeil(start) != TermsEnum.SeekStatus.END && predicate.test(iterator)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.seqstore.search.index;
+
+import io.seqstore.search.index.segment.SegmentInfo;
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.DynamicFields;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldMapping;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.stream.Stream;
+import org.apache.lucene.index.FieldInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the segments of one copy with the catalog of their index. A segment is <em>unsettled</em> if it has an untyped
+ * value at a path that has a type or can get one, or a field that the catalog lacks. Searches that need such a path are
+ * refused until the segment is indexed again or the catalog catches up. Both conditions are read from the segment itself,
+ * so they survive merges, transfers and restarts. Thread-safe.
+ */
+final class TypeVerifier {
+    /** @param settledCatalog a catalog under which all untyped paths of the segment are past the field limit */
+    private record State(boolean hasUntypedValues, @Nullable FieldCatalog settledCatalog) {}
+
+    /** The segments whose fields are all in {@link #knownFields}. */
+    private final Map<SegmentInfo, State> states = new WeakHashMap<>();
+
+    private DynamicFields knownFields = DynamicFields.EMPTY;
+    private volatile boolean foundUnsettledSegment;
+
+    boolean hasFoundUnsettledSegment() {
+        return foundUnsettledSegment;
+    }
+
+    /** Such a segment becomes visible only after the catalog has its fields. */
+    synchronized void recordLocalSegment(SegmentLeaf segment, boolean mayHaveUntypedValues) {
+        states.put(segment.getInfo(), new State(mayHaveUntypedValues, null));
+    }
+
+    /** Finds the unsettled ones among new local segments, so that they need no search to be indexed again. */
+    synchronized void verifyUntypedValues(List<SegmentLeaf> segments, FieldCatalog catalog) {
+        for (SegmentLeaf segment : segments) {
+            State state = states.get(segment.getInfo());
+            if (state != null && !hasSettledValues(segment, state, catalog)) {
+                foundUnsettledSegment = true;
+            }
+        }
+    }
+
+    synchronized ViewFields verifySegments(IndexSnapshot snapshot, FieldCatalog catalog) {
+        DynamicFields fields = catalog.getDynamicFields();
+        if (!fields.equals(knownFields) && !fields.includes(knownFields)) {
+            states.clear();
+        }
+        knownFields = fields;
+        List<SegmentLeaf> untypedSegments = new ArrayList<>();
+        List<SegmentLeaf> unsettledSegments = new ArrayList<>();
+        Set<String> unknownNames = new HashSet<>();
+        for (SegmentLeaf segment : snapshot.segments) {
+            State state = states.get(segment.getInfo());
+            List<String> names = state == null ? findUnknownNames(segment, catalog) : List.of();
+            if (state == null) {
+                state = new State(
+                        PathDictionary.ofUntypedPaths(List.of(segment)).hasPrefix(""), null);
+                if (names.isEmpty()) {
+                    states.put(segment.getInfo(), state);
+                }
+            }
+            if (state.hasUntypedValues) {
+                untypedSegments.add(segment);
+            }
+            if (!names.isEmpty() || !hasSettledValues(segment, state, catalog)) {
+                unsettledSegments.add(segment);
+                unknownNames.addAll(names);
+            }
+        }
+        foundUnsettledSegment = !unsettledSegments.isEmpty();
+        return new ViewFields(catalog, snapshot.segments, untypedSegments, unsettledSegments, unknownNames);
+    }
+
+    private boolean hasSettledValues(SegmentLeaf segment, State state, FieldCatalog catalog) {
+        if (!state.hasUntypedValues || catalog.equals(state.settledCatalog)) {
+            return true;
+        }
+        PathDictionary paths = PathDictionary.ofUntypedPaths(List.of(segment));
+        boolean settled = catalog.isLimitReached()
+                ? Stream.concat(
+                                catalog.getMapping().getFields().stream(),
+                                catalog.getDynamicFields().listVariants().stream())
+                        .map(FieldMapping::name)
+                        .noneMatch(paths::hasPath)
+                : !paths.hasPrefix("");
+        if (settled) {
+            states.put(segment.getInfo(), new State(true, catalog));
+        }
+        return settled;
+    }
+
+    private static List<String> findUnknownNames(SegmentLeaf segment, FieldCatalog catalog) {
+        List<String> names = new ArrayList<>();
+        for (FieldInfo info : segment.getFieldInfos()) {
+            String name = info.name.substring(0, info.name.lastIndexOf('#'));
+            if (!FieldCatalog.isMetadataName(name)
+                    && catalog.getVariants(name).stream()
+                            .map(FieldMapping::getIndexedName)
+                            .noneMatch(info.name::equals)) {
+                names.add(name);
+            }
+        }
+        return names;
+    }
+}

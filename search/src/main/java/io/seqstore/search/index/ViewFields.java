@@ -1,0 +1,200 @@
+package io.seqstore.search.index;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.DynamicRules;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.Mapping;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Resolves field names in one view: through the catalog, and else through the {@link KeyedFields} of its segments. A name
+ * or pattern whose values are in an unsettled segment, as {@link TypeVerifier} defines that, throws status 503.
+ *
+ * @param unknownNames the fields that segments have and the catalog lacks
+ */
+public record ViewFields(
+        FieldCatalog catalog,
+        List<SegmentLeaf> segments,
+        List<SegmentLeaf> untypedSegments,
+        List<SegmentLeaf> unsettledSegments,
+        Set<String> unknownNames) {
+    public static final String UNDECIDED_ERROR_TYPE = "field_type_undecided_exception";
+
+    /** Returns the variants of a field, multi-field, alias, flattened key or untyped path. The first is its type. */
+    public List<SearchField> getVariants(String name) {
+        if (name.equals(KeyedFields.UNTYPED_NAME)) {
+            return List.of(new SearchField(KeyedFields.UNTYPED_TEXT));
+        }
+        List<SearchField> variants = new ArrayList<>();
+        catalog.getVariants(name).forEach(field -> variants.add(new SearchField(field)));
+        if (FieldCatalog.isMetadataName(name)) {
+            return variants;
+        }
+        String path = catalog.resolveAlias(name);
+        if (!unsettledSegments.isEmpty()) {
+            // An undecided path below an unknown one can make that a flattened field.
+            requireSettled(name, path, variants.isEmpty() && hasUndecidedPath(path + "."), unknownNames.contains(path));
+        }
+        FieldMapping flattened = catalog.findFlattenedField(path);
+        if (flattened != null && variants.isEmpty()) {
+            variants.add(SearchField.ofFlattenedKey(FieldCatalog.createKeyField(flattened, path)));
+        }
+        PathDictionary untypedPaths = PathDictionary.ofUntypedPaths(untypedSegments);
+        if (!untypedSegments.isEmpty()
+                && catalog.isPastLimit(path)
+                && (untypedPaths.hasPath(path) || untypedPaths.hasPath(Mapping.getParentPath(path)))) {
+            addUntypedVariants(path, variants);
+        }
+        return variants;
+    }
+
+    /** Returns the names in the catalog that match {@code pattern}. */
+    public List<String> expandPattern(String pattern) {
+        if (!unsettledSegments.isEmpty()) {
+            String prefix = getLiteralPrefix(pattern);
+            requireSettled(
+                    pattern,
+                    prefix,
+                    hasUndecidedPath(prefix),
+                    unknownNames.stream().anyMatch(name -> Wildcards.matches(pattern, name)));
+        }
+        return catalog.listFieldNames().stream()
+                .filter(name -> Wildcards.matches(pattern, name))
+                .toList();
+    }
+
+    /**
+     * Passes the matching names that are not in the catalog, possibly more than once. There can be millions. The keys of a
+     * flattened field that matches are omitted, and {@code *} gives one name for all untyped paths, since those fields
+     * have the same values.
+     */
+    public void forEachKeyedName(String pattern, Consumer<String> consumer) {
+        if (pattern.equals("*")) {
+            if (!untypedSegments.isEmpty()) {
+                consumer.accept(KeyedFields.UNTYPED_NAME);
+            }
+            return;
+        }
+        String prefix = getLiteralPrefix(pattern);
+        Consumer<String> filter = name -> {
+            if (Wildcards.matches(pattern, name)) {
+                consumer.accept(name);
+            }
+        };
+        PathDictionary keys = new PathDictionary(segments, KeyedFields.FLATTENED_PATHS);
+        for (FieldMapping field : catalog.getMapping().getFields()) {
+            if (field.isFlattened() && !Wildcards.matches(pattern, field.name())) {
+                String keyPrefix = field.name() + ".";
+                if (keyPrefix.startsWith(prefix) || prefix.startsWith(keyPrefix)) {
+                    keys.forEachPath(keyPrefix.startsWith(prefix) ? keyPrefix : prefix, filter);
+                }
+            }
+        }
+        PathDictionary untypedPaths = PathDictionary.ofUntypedPaths(untypedSegments);
+        Consumer<String> expansion =
+                path -> streamCandidates(path).map(FieldMapping::name).forEach(filter);
+        untypedPaths.forEachPath(prefix, expansion);
+        if (untypedPaths.hasPath(Mapping.getParentPath(prefix))) {
+            expansion.accept(Mapping.getParentPath(prefix));
+        }
+    }
+
+    /** Returns whether the catalog may lack paths that have values. */
+    public boolean hasKeyedValues() {
+        return !listPathFields().isEmpty();
+    }
+
+    /** Returns the keyword fields whose terms are the paths of the values that are not in a field of the catalog. */
+    public List<SearchField> listPathFields() {
+        List<SearchField> fields = new ArrayList<>();
+        if (catalog.getMapping().hasFlattenedField()) {
+            fields.add(new SearchField(KeyedFields.FLATTENED_PATHS));
+        }
+        if (!untypedSegments.isEmpty()) {
+            fields.add(new SearchField(KeyedFields.UNTYPED_PATHS));
+        }
+        return fields;
+    }
+
+    /** Throws status 503 unless the catalog has every field of the view that is not past the limit. */
+    public void requireAllSettled() {
+        if (!unsettledSegments.isEmpty()) {
+            throw createUndecidedError("*");
+        }
+    }
+
+    /** Multi-fields take the values of {@code path} from its ancestors, and a template's copy_to from any path. */
+    private void requireSettled(String name, String path, boolean hasUndecidedDescendant, boolean isUnknown) {
+        PathDictionary paths = PathDictionary.ofUntypedPaths(unsettledSegments);
+        if (hasUndecidedDescendant
+                || isUnknown
+                || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to") && paths.hasPrefix(""))
+                || Stream.iterate(path, ancestor -> !ancestor.isEmpty(), Mapping::getParentPath)
+                        .anyMatch(ancestor -> !catalog.isPastLimit(ancestor) && paths.hasPath(ancestor))) {
+            throw createUndecidedError(name);
+        }
+    }
+
+    private boolean hasUndecidedPath(String prefix) {
+        return PathDictionary.ofUntypedPaths(unsettledSegments)
+                .anyPathMatches(prefix, path -> !catalog.isPastLimit(path));
+    }
+
+    private static StoreException createUndecidedError(String name) {
+        return new StoreException(
+                503,
+                UNDECIDED_ERROR_TYPE,
+                "field [" + name
+                        + "] has values that are not yet indexed under a type; deciding one needs a controller quorum");
+    }
+
+    private static String getLiteralPrefix(String pattern) {
+        return pattern.split("\\*", 2)[0];
+    }
+
+    /** The dynamic templates may have changed since a value was indexed, so every kind is looked up. */
+    private void addUntypedVariants(String path, List<SearchField> variants) {
+        Map<FieldKind, FieldMapping> candidates = new EnumMap<>(FieldKind.class);
+        for (FieldKind kind : FieldKind.values()) {
+            if (kind != FieldKind.UNINDEXED) {
+                FieldMapping field = FieldCatalog.createField(path, kind.name().toLowerCase(Locale.ROOT));
+                if (new PathDictionary(untypedSegments, KeyedFields.getSegmentField(field))
+                        .hasPrefix(new BytesRef(KeyedFields.computePrefix(field)))) {
+                    candidates.put(kind, field);
+                }
+            }
+        }
+        Stream.concat(streamCandidates(Mapping.getParentPath(path)), streamCandidates(path))
+                .filter(field -> field.name().equals(path))
+                .toList()
+                .reversed()
+                .forEach(field -> candidates.replace(field.kind(), field));
+        for (FieldMapping field : candidates.values()) {
+            ObjectNode definition = field.definition().deepCopy();
+            variants.add(SearchField.ofUntypedPath(
+                    FieldMapping.parse(path, definition.put("index", true).put("doc_values", false))));
+        }
+    }
+
+    /** Returns the fields and multi-fields that the dynamic rules can give to values at {@code path}. */
+    private Stream<FieldMapping> streamCandidates(String path) {
+        DynamicRules rules = catalog.getMapping().getDynamicRules();
+        return rules.listValueTypes().stream()
+                .map(type -> rules.createField(path, type))
+                .flatMap(field -> Stream.concat(Stream.of(field), field.multiFields().stream()));
+    }
+}

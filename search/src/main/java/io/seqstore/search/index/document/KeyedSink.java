@@ -1,0 +1,88 @@
+package io.seqstore.search.index.document;
+
+import static io.seqstore.search.mapping.KeyedFields.PREFIX_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.search.mapping.Analyzers;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.KeyedFields;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.LongConsumer;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+
+/** Passes the values of any field to the {@link KeyedFields} of another sink, and keeps no state per field. */
+final class KeyedSink implements DocumentSink {
+    private final DocumentSink target;
+    private final byte[] number = new byte[Long.BYTES];
+    private byte[] term = new byte[0];
+
+    KeyedSink(DocumentSink target) {
+        this.target = target;
+    }
+
+    @Override
+    public LongConsumer getLongConsumer(FieldMapping field) {
+        BytesConsumer values = addPrefix(field, KeyedFields.VALUES);
+        return value -> {
+            NumericUtils.longToSortableBytes(value, number, 0);
+            values.accept(number, 0, number.length);
+        };
+    }
+
+    @Override
+    public BytesConsumer getBytesConsumer(FieldMapping field) {
+        if (field.kind() != FieldKind.TEXT) {
+            return addPrefix(field, KeyedFields.VALUES);
+        }
+        Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
+        BytesConsumer textStarts = addPrefix(field, KeyedFields.TEXT_STARTS);
+        BytesConsumer tokens = addPrefix(field, KeyedFields.TOKENS);
+        return (bytes, offset, length) -> {
+            textStarts.accept(bytes, offset, 0);
+            passTokens(analyzer, new String(bytes, offset, length, UTF_8), tokens);
+        };
+    }
+
+    @Override
+    public void finishDocument() {
+        target.finishDocument();
+    }
+
+    /** An empty token takes the position of each stop word. */
+    private static void passTokens(Analyzer analyzer, String text, BytesConsumer tokens) {
+        try (TokenStream stream = analyzer.tokenStream("", text)) {
+            TermToBytesRefAttribute termAttribute = stream.getAttribute(TermToBytesRefAttribute.class);
+            PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
+            stream.reset();
+            while (stream.incrementToken()) {
+                BytesRef token = termAttribute.getBytesRef();
+                for (int remaining = increment.getPositionIncrement() - 1; remaining >= 0; remaining--) {
+                    tokens.accept(token.bytes, token.offset, remaining == 0 ? token.length : 0);
+                }
+            }
+            stream.end();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The returned consumer needs no padding after its input. */
+    private BytesConsumer addPrefix(FieldMapping field, FieldMapping segmentField) {
+        byte[] prefix = KeyedFields.computePrefix(field);
+        BytesConsumer consumer = target.getBytesConsumer(segmentField);
+        return (bytes, offset, length) -> {
+            term = ArrayUtil.growNoCopy(term, PREFIX_BYTES + length + PADDING_BYTES);
+            System.arraycopy(prefix, 0, term, 0, PREFIX_BYTES);
+            System.arraycopy(bytes, offset, term, PREFIX_BYTES, length);
+            consumer.accept(term, 0, PREFIX_BYTES + length);
+        };
+    }
+}

@@ -1,0 +1,73 @@
+package io.seqstore.search.index.document;
+
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.FieldProposal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the fields for the unmapped values of consecutive operations: the decided ones, or else new ones, which it
+ * assumes will be accepted. The output of a parser is valid only if its {@link #getProposals} are confirmed. Not thread-safe.
+ */
+public final class TypeSelector {
+    private final DynamicFieldsBuilder fields;
+    private final boolean proposing;
+    private long timestampMillis;
+    private boolean foundUntypedValue;
+
+    /** @param proposing false to index a value as untyped if it needs an undecided field */
+    public TypeSelector(DynamicFieldsBuilder fields, boolean proposing) {
+        this.fields = fields;
+        this.proposing = proposing;
+    }
+
+    public List<FieldProposal> getProposals() {
+        return fields.getProposals();
+    }
+
+    public boolean hasFoundUntypedValue() {
+        return foundUntypedValue;
+    }
+
+    /** Within a shard, sequence order has precedence over the clocks of the coordinating nodes. */
+    void startOperation(long operationMillis) {
+        timestampMillis = Math.max(timestampMillis, operationMillis);
+    }
+
+    List<FieldMapping> getContainers() {
+        return fields.getContainers();
+    }
+
+    /** Returns the type of {@code path}. If it has none, a mapping later than the operation's can supply it. */
+    @Nullable
+    FieldMapping findType(String path) {
+        List<FieldMapping> variants = fields.getVariants(path);
+        if (!variants.isEmpty()) {
+            return variants.getFirst();
+        }
+        FieldMapping explicitField = fields.getCatalog().getMapping().getField(path);
+        return explicitField != null && proposeField(explicitField) ? explicitField : null;
+    }
+
+    @Nullable
+    FieldMapping findVariant(String path, FieldKind kind) {
+        return fields.getVariants(path).stream()
+                .filter(variant -> variant.kind() == kind)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether {@code field} has become a variant of its path. */
+    boolean proposeField(FieldMapping field) {
+        return proposing && fields.proposeField(field, timestampMillis);
+    }
+
+    /** Returns whether a value at {@code path} that no variant holds is indexed as untyped. */
+    boolean selectUntyped(String path) {
+        boolean untyped = !proposing || fields.isPastLimit(path);
+        foundUntypedValue |= untyped;
+        return untyped;
+    }
+}

@@ -1,0 +1,209 @@
+package io.seqstore.search.index.document;
+
+import io.seqstore.search.index.document.JsonScalar.ScalarType;
+import io.seqstore.search.index.document.PathNode.Role;
+import io.seqstore.search.mapping.DynamicRules;
+import io.seqstore.search.mapping.DynamicRules.ValueType;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.KeyedFields;
+import org.jspecify.annotations.Nullable;
+
+/** Passes each scalar to the field that can hold it, reports the others as ignored, and bounds a document's values. */
+final class ValueIndexer {
+    // Multi-fields, copy_to, null_value and _ignored multiply a source. These limits bound the memory of one document.
+    private static final int MAX_IGNORED_REPORTS = 1000;
+    private static final int VALUE_OVERHEAD_BYTES = 8;
+    private static final long VALUE_BYTES_PER_SOURCE_BYTE = 6;
+    private static final int EXTRA_VALUE_BYTES = 1 << 20;
+
+    /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
+    record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {}
+
+    private final DynamicRules rules;
+    private final TypeSelector types;
+    private final DocumentSink sink;
+    private final KeyedSink keyedSink;
+    private final ValueEncoder ignoredPaths;
+    private final ValueEncoder flattenedPaths;
+    private final ValueEncoder untypedPaths;
+    private final ValueEncoder untypedText;
+
+    private @Nullable PathNode lastKeyedNode;
+    private int ignoredReportCount;
+    private long remainingValueBytes;
+
+    ValueIndexer(DynamicRules rules, TypeSelector types, DocumentSink sink) {
+        this.rules = rules;
+        this.types = types;
+        this.sink = sink;
+        keyedSink = new KeyedSink(sink);
+        ignoredPaths = new ValueEncoder(FieldCatalog.IGNORED, sink);
+        flattenedPaths = new ValueEncoder(KeyedFields.FLATTENED_PATHS, sink);
+        untypedPaths = new ValueEncoder(KeyedFields.UNTYPED_PATHS, sink);
+        untypedText = new ValueEncoder(KeyedFields.UNTYPED_TEXT, sink);
+    }
+
+    void startDocument(int sourceBytes) {
+        lastKeyedNode = null;
+        ignoredReportCount = 0;
+        remainingValueBytes = VALUE_BYTES_PER_SOURCE_BYTE * sourceBytes + EXTRA_VALUE_BYTES;
+    }
+
+    boolean isDocumentFull() {
+        return remainingValueBytes < 0;
+    }
+
+    void assignField(PathNode node, FieldMapping field) {
+        node.encoder = createEncoder(node, field, node.role == Role.FLATTENED_KEY ? keyedSink : sink);
+        node.copyTargets = field.getCopyTargets().toArray(String[]::new);
+    }
+
+    void indexValue(PathNode node, JsonScalar value) {
+        ValueEncoder encoder = node.encoder;
+        if (encoder == null || !encodeWithMultiFields(encoder, value)) {
+            indexOtherValue(node, value);
+        } else if (node.role == Role.FLATTENED_KEY
+                && (value.type != ScalarType.NULL || encoder.field.getNullValue() != null)) {
+            recordPath(node, flattenedPaths);
+        }
+    }
+
+    void reportIgnored(String path) {
+        if (ignoredReportCount++ < MAX_IGNORED_REPORTS) {
+            ignoredPaths.encodeValue(
+                    JsonScalar.ofString(PathResolver.truncatePath(path, PathResolver.MAX_PATH_LENGTH)));
+        }
+    }
+
+    /** Handles the first value of a dynamic path, and values that the type of a path cannot hold. */
+    private void indexOtherValue(PathNode node, JsonScalar value) {
+        if (node.role == Role.DYNAMIC && node.encoder == null && assignDynamicType(node, value)) {
+            indexValue(node, value);
+            return;
+        }
+        ValueEncoder encoder = node.encoder;
+        // A keyword refuses only what its mapping excludes.
+        boolean hasFallback =
+                node.role == Role.DYNAMIC && (encoder == null || encoder.field.kind() != FieldKind.KEYWORD);
+        if (node.role == Role.SKIPPED
+                || (hasFallback && indexUnderOwnType(node, value))
+                || value.type == ScalarType.NULL) {
+            return;
+        }
+        reportIgnored(node.path);
+        if (encoder != null) {
+            indexMultiFields(encoder, value);
+        }
+    }
+
+    private boolean assignDynamicType(PathNode node, JsonScalar value) {
+        if (!node.fallbacks.isEmpty()) {
+            return false;
+        }
+        FieldMapping field = types.findType(node.path);
+        if (field == null) {
+            ValueType valueType = detectType(node, value);
+            FieldMapping proposed = valueType == null ? null : rules.createField(node.path, valueType);
+            field = proposed != null && types.proposeField(proposed) ? proposed : null;
+        }
+        if (field != null) {
+            assignField(node, field);
+        }
+        return field != null;
+    }
+
+    /** Returns null for a JSON null, unless a dynamic template gives it a {@code null_value}. */
+    private @Nullable ValueType detectType(PathNode node, JsonScalar value) {
+        return switch (value.type) {
+            case INTEGER -> ValueType.LONG;
+            case DECIMAL -> ValueType.DOUBLE;
+            case BOOLEAN -> ValueType.BOOLEAN;
+            case STRING -> rules.detectType(value.getText());
+            case NULL ->
+                !rules.hasTemplateParameter("null_value")
+                        ? null
+                        : rules.listValueTypes().stream()
+                                .filter(type ->
+                                        rules.createField(node.path, type).getNullValue() != null)
+                                .findFirst()
+                                .orElse(null);
+        };
+    }
+
+    /** A value that its own type cannot hold either, such as 1e999, is indexed as a string. */
+    private boolean indexUnderOwnType(PathNode node, JsonScalar value) {
+        ValueType ownType = detectType(node, value);
+        return ownType != null
+                && (indexAsType(node, ownType, value)
+                        || (value.type != ScalarType.NULL && indexAsType(node, ValueType.STRING, value)));
+    }
+
+    private boolean indexAsType(PathNode node, ValueType valueType, JsonScalar value) {
+        Fallback fallback = node.fallbacks.computeIfAbsent(valueType, _ -> createFallback(node, valueType));
+        if (fallback.untyped && !node.hiddenByNesting) {
+            recordPath(node, untypedPaths);
+        }
+        if (fallback.encoder == null || !encodeWithMultiFields(fallback.encoder, value)) {
+            return false;
+        }
+        if (fallback.untyped && !node.hiddenByNesting && fallback.encoder.field.isSearchable()) {
+            encodeWithinLimit(untypedText, value);
+        }
+        if (node.encoder == null) {
+            node.copyTargets = fallback.encoder.field.getCopyTargets().toArray(String[]::new);
+        }
+        return true;
+    }
+
+    private Fallback createFallback(PathNode node, ValueType valueType) {
+        FieldMapping field = rules.createField(node.path, valueType);
+        FieldMapping variant = types.findVariant(node.path, field.kind());
+        if (variant != null || (node.encoder != null && types.proposeField(field))) {
+            return new Fallback(createEncoder(node, variant != null ? variant : field, sink), false);
+        }
+        return types.selectUntyped(node.path)
+                ? new Fallback(createEncoder(node, field, keyedSink), true)
+                : new Fallback(null, false);
+    }
+
+    private static ValueEncoder createEncoder(PathNode node, FieldMapping field, DocumentSink target) {
+        return new ValueEncoder(field, node.hiddenByNesting ? null : target);
+    }
+
+    /** The values of an array are consecutive, so a long path is counted once. */
+    private void recordPath(PathNode node, ValueEncoder paths) {
+        if (!node.equals(lastKeyedNode) && !node.hiddenByNesting) {
+            lastKeyedNode = node;
+            encodeWithinLimit(paths, node.getPathValue());
+        }
+    }
+
+    private boolean encodeWithMultiFields(ValueEncoder encoder, JsonScalar value) {
+        if (!encodeWithinLimit(encoder, value)) {
+            return false;
+        }
+        indexMultiFields(encoder, value);
+        return true;
+    }
+
+    /** Past the document's limit, values are dropped, and {@code _ignored} names {@code _source}. */
+    private boolean encodeWithinLimit(ValueEncoder encoder, JsonScalar value) {
+        long previousBytes = remainingValueBytes;
+        remainingValueBytes -= VALUE_OVERHEAD_BYTES + encoder.getValueLength(value);
+        if (remainingValueBytes >= 0) {
+            return encoder.encodeValue(value);
+        }
+        return previousBytes < 0 || ignoredPaths.encodeValue(JsonScalar.ofString("_source"));
+    }
+
+    private void indexMultiFields(ValueEncoder parent, JsonScalar value) {
+        for (ValueEncoder multiField : parent.multiFields) {
+            if (!encodeWithinLimit(multiField, value)) {
+                reportIgnored(multiField.field.name());
+            }
+            indexMultiFields(multiField, value);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.seqstore.search.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The dynamic fields of an index, in path order. Immutable. A later version has every variant of an earlier one. */
+public final class DynamicFields {
+    public static final DynamicFields EMPTY = new DynamicFields(List.of());
+
+    private final List<DynamicField> fields;
+    private final List<FieldMapping> containers;
+    private final long pathBytes;
+
+    /** The paths of {@code fields} must be distinct. */
+    public DynamicFields(Collection<DynamicField> fields) {
+        this.fields = fields.stream()
+                .sorted(Comparator.comparing(DynamicField::getPath))
+                .toList();
+        containers = this.fields.stream()
+                .map(DynamicField::getType)
+                .filter(FieldMapping::isContainer)
+                .toList();
+        pathBytes = fields.stream()
+                .mapToLong(field -> countPathBytes(field.getPath()))
+                .sum();
+    }
+
+    public static DynamicFields readFrom(WireReader reader) {
+        List<JsonNode> definitions = reader.readList(input -> Mapping.readJson(input.readString()));
+        return new DynamicFields(reader.readList(input -> {
+            String path = input.readString();
+            return DynamicField.of(
+                    input.readList(_ -> FieldMapping.parseFieldOrObject(path, definitions.get(input.readVarInt()))));
+        }));
+    }
+
+    /** Writes each distinct definition once. */
+    public void writeTo(WireWriter writer) {
+        Map<JsonNode, Integer> definitionIds = new LinkedHashMap<>();
+        listVariants().forEach(variant -> definitionIds.putIfAbsent(variant.definition(), definitionIds.size()));
+        writer.writeCollection(
+                definitionIds.keySet(), (definition, output) -> output.writeString(definition.toString()));
+        writer.writeCollection(
+                fields,
+                (field, output) -> output.writeString(field.getPath())
+                        .writeCollection(
+                                field.variants(),
+                                (variant, _) ->
+                                        output.writeVarInt(definitionIds.getOrDefault(variant.definition(), -1))));
+    }
+
+    public List<DynamicField> getFields() {
+        return fields;
+    }
+
+    /** Returns the variants of all paths. The type of a path precedes its other variants and the paths below it. */
+    public List<FieldMapping> listVariants() {
+        List<FieldMapping> variants = new ArrayList<>();
+        fields.forEach(field -> variants.addAll(field.variants()));
+        return variants;
+    }
+
+    public @Nullable DynamicField findField(String path) {
+        DynamicField field = findCeilingField(path);
+        return field != null && field.getPath().equals(path) ? field : null;
+    }
+
+    public List<FieldMapping> getVariants(String path) {
+        DynamicField field = findField(path);
+        return field == null ? List.of() : field.variants();
+    }
+
+    /** Returns false if variants of {@code earlier} are missing, which only a loss of cluster metadata causes. */
+    public boolean includes(DynamicFields earlier) {
+        return earlier.fields.stream()
+                .allMatch(field -> Collections.indexOfSubList(getVariants(field.getPath()), field.variants()) == 0);
+    }
+
+    /** Returns the types that decide what happens to the paths below them, outer ones first. */
+    List<FieldMapping> getContainers() {
+        return containers;
+    }
+
+    long getPathBytes() {
+        return pathBytes;
+    }
+
+    static int countPathBytes(String path) {
+        return UnicodeUtil.calcUTF16toUTF8Length(path, 0, path.length());
+    }
+
+    boolean hasPathWithPrefix(String prefix) {
+        DynamicField field = findCeilingField(prefix);
+        return field != null && field.getPath().startsWith(prefix);
+    }
+
+    private @Nullable DynamicField findCeilingField(String path) {
+        int low = 0;
+        int high = fields.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (fields.get(middle).getPath().compareTo(path) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < fields.size() ? fields.get(low) : null;
+    }
+}

@@ -2,8 +2,8 @@ package io.seqstore.rest.indices;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -17,6 +17,7 @@ import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MappingUpdates;
 import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -24,6 +25,7 @@ import io.seqstore.rest.http.Router;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +41,7 @@ public final class IndexEndpoints {
     private final Catalog catalog;
     private final Function<List<IndexMetadata>, Map<String, FieldCatalog>> fieldCatalogReader;
 
-    /** @param fieldCatalogReader returns the fields that the shards have indexed, by index name; it may block */
+    /** @param fieldCatalogReader returns the fields of all acknowledged writes, by index name; it may block */
     public IndexEndpoints(
             Catalog catalog, Function<List<IndexMetadata>, Map<String, FieldCatalog>> fieldCatalogReader) {
         this.catalog = catalog;
@@ -129,58 +131,44 @@ public final class IndexEndpoints {
         Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
         Map<String, FieldCatalog> fieldCatalogs =
                 sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
-        ObjectNode response = Json.MAPPER.createObjectNode();
-        for (IndexMetadata index : resolved.indices()) {
-            ObjectNode description = response.putObject(index.name());
-            if (sections.contains("aliases")) {
-                description.set(
-                        "aliases", AliasEndpoints.renderAliases(resolved.metadata(), index.name(), List.of("*")));
+        MappingRenderer renderer = MappingRenderer.ofWholeMapping();
+        return LargeResponses.generateJson(request, generator -> {
+            generator.writeStartObject();
+            for (IndexMetadata index : resolved.indices()) {
+                generator.writeObjectFieldStart(index.name());
+                if (sections.contains("aliases")) {
+                    generator.writeObjectField(
+                            "aliases", AliasEndpoints.renderAliases(resolved.metadata(), index.name(), List.of("*")));
+                }
+                if (sections.contains("mappings")) {
+                    renderer.writeMappings(generator, requireNonNull(fieldCatalogs.get(index.name())));
+                }
+                if (sections.contains("settings")) {
+                    writeSettings(request, index, generator);
+                }
+                generator.writeEndObject();
             }
-            if (sections.contains("mappings")) {
-                FieldCatalog fields = fieldCatalogs.get(index.name());
-                ObjectNode mappings = Mapping.parse(index.getMappingJson())
-                        .toJson(
-                                fields == null
-                                        ? List.of()
-                                        : fields.getDynamicFields().listVariants());
-                addMappings(request, mappings, description);
-            }
-            if (sections.contains("settings")) {
-                addSettings(request, index, description);
-            }
-        }
-        return RestResponse.ofJson(response);
+            generator.writeEndObject();
+        });
     }
 
     private RestResponse describeFields(RestRequest request) {
-        List<String> patterns = request.getListParameter("fields");
-        ObjectNode response = Json.MAPPER.createObjectNode();
-        fieldCatalogReader
-                .apply(IndexParameters.resolveIndices(catalog, request).indices())
-                .forEach((indexName, fields) -> {
-                    ObjectNode mappings = Json.MAPPER.createObjectNode();
-                    for (String name : fields.listFieldNames()) {
-                        if (Wildcards.matchesAny(patterns, name)) {
-                            mappings.putObject(name)
-                                    .put("full_name", name)
-                                    .putObject("mapping")
-                                    .set(
-                                            name.substring(name.lastIndexOf('.') + 1),
-                                            fields.getVariants(name).getFirst().definition());
-                        }
-                    }
-                    addMappings(request, mappings, response.putObject(indexName));
-                });
-        return RestResponse.ofJson(response);
+        MappingRenderer renderer = MappingRenderer.ofFields(request.getListParameter("fields"));
+        Map<String, FieldCatalog> fieldCatalogs = fieldCatalogReader.apply(
+                IndexParameters.resolveIndices(catalog, request).indices());
+        return LargeResponses.generateJson(request, generator -> {
+            generator.writeStartObject();
+            for (Map.Entry<String, FieldCatalog> entry : fieldCatalogs.entrySet()) {
+                generator.writeObjectFieldStart(entry.getKey());
+                renderer.writeMappings(generator, entry.getValue());
+                generator.writeEndObject();
+            }
+            generator.writeEndObject();
+        });
     }
 
-    private static void addMappings(RestRequest request, ObjectNode mappings, ObjectNode description) {
-        String json = mappings.toString();
-        request.getBody().reserveMemory(3L * json.length());
-        description.putRawValue("mappings", new RawValue(json));
-    }
-
-    private static void addSettings(RestRequest request, IndexMetadata index, ObjectNode description) {
+    private static void writeSettings(RestRequest request, IndexMetadata index, JsonGenerator generator)
+            throws IOException {
         Map<String, String> values = new TreeMap<>(index.settings().getValues());
         values.put(IndexSettings.NUMBER_OF_SHARDS.key(), Integer.toString(index.getShardCount()));
         values.put(
@@ -191,7 +179,7 @@ public final class IndexEndpoints {
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));
         values.put("index.provided_name", index.name());
         values.put("index.uuid", Long.toString(index.indexId()));
-        description.set("settings", renderSettings(request, values));
+        generator.writeObjectField("settings", renderSettings(request, values));
         if (request.getBooleanParameter("include_defaults", false)) {
             Map<String, String> defaults = new TreeMap<>();
             IndexSettings.ALL.forEach(setting -> defaults.put(setting.key(), setting.defaultValue()));
@@ -199,7 +187,7 @@ public final class IndexEndpoints {
                     IndexSettings.MIN_IN_SYNC_COPIES.key(),
                     Integer.toString(index.settings().getMinInSyncCopies()));
             defaults.keySet().removeAll(values.keySet());
-            description.set("defaults", renderSettings(request, defaults));
+            generator.writeObjectField("defaults", renderSettings(request, defaults));
         }
     }
 

@@ -1,0 +1,199 @@
+package io.seqstore.rest.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.seqstore.common.Wildcards;
+import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.Mapping;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/**
+ * The response of {@code _field_caps}. Indices share the objects of equal fields, so each distinct field is examined once,
+ * and an index costs one bit per field.
+ */
+final class FieldCapabilities {
+    /** An estimate of the heap for one distinct field and its multi-field, apart from the bit sets. */
+    private static final int FIELD_BYTES = 500;
+
+    /** One type of a field, and the indices in which it has that type. */
+    private static final class Capability {
+        final BitSet indices = new BitSet();
+        boolean searchable = true;
+        boolean aggregatable = true;
+    }
+
+    private final List<String> indexNames;
+    private final List<FieldCatalog> catalogs;
+    private final List<String> patterns;
+    private final SortedMap<String, Map<String, Capability>> typesByField = new TreeMap<>();
+
+    /** For each path, the indices in which it encloses a matching field. */
+    private final Map<String, BitSet> enclosingPaths = new HashMap<>();
+
+    /** For each path, the indices in which it is a field, whether or not it matches. */
+    private final Map<String, BitSet> fieldPaths = new HashMap<>();
+
+    /** @param memoryReserver receives the size of what is about to be allocated */
+    FieldCapabilities(Map<String, FieldCatalog> catalogsByIndex, List<String> patterns, LongConsumer memoryReserver) {
+        this.indexNames = List.copyOf(catalogsByIndex.keySet());
+        this.catalogs = List.copyOf(catalogsByIndex.values());
+        this.patterns = patterns;
+        addMetadataFields();
+        groupIndicesByField(memoryReserver).forEach(this::addFieldAndMultiFields);
+        addAliases();
+        addObjects();
+    }
+
+    /** @param types the types to show, or an empty list for all */
+    void writeResponse(JsonGenerator generator, List<String> types, boolean includesUnmapped) throws IOException {
+        generator.writeStartObject();
+        generator.writeObjectField("indices", indexNames);
+        generator.writeObjectFieldStart("fields");
+        for (Map.Entry<String, Map<String, Capability>> field : typesByField.entrySet()) {
+            Map<String, Capability> capabilities = new TreeMap<>(field.getValue());
+            capabilities.keySet().removeIf(type -> !types.isEmpty() && !types.contains(type));
+            if (!capabilities.isEmpty()) {
+                if (includesUnmapped) {
+                    addUnmappedType(capabilities);
+                }
+                writeField(generator, field.getKey(), capabilities);
+            }
+        }
+        generator.writeEndObject();
+        generator.writeEndObject();
+    }
+
+    private void addMetadataFields() {
+        BitSet allIndices = new BitSet();
+        allIndices.set(0, catalogs.size());
+        for (String name : List.of("_id", "_index", "_ignored", "_routing", "_seq_no", "_source")) {
+            if (Wildcards.matchesAny(patterns, name)) {
+                boolean searchable = !name.equals("_source");
+                addCapability(name, name, searchable, searchable && !name.equals("_id"), allIndices);
+            }
+        }
+    }
+
+    private Map<FieldMapping, BitSet> groupIndicesByField(LongConsumer memoryReserver) {
+        IdentityHashMap<FieldMapping, BitSet> indicesByField = new IdentityHashMap<>();
+        for (int number = 0; number < catalogs.size(); number++) {
+            Mapping mapping = catalogs.get(number).getMapping();
+            List<FieldMapping> fields = new ArrayList<>(mapping.getFields());
+            for (DynamicField field : catalogs.get(number).getDynamicFields().getFields()) {
+                FieldMapping explicitField = mapping.getField(field.getPath());
+                for (FieldMapping variant : field.variants()) {
+                    if (explicitField == null || explicitField.kind() != variant.kind()) {
+                        fields.add(variant);
+                    }
+                }
+            }
+            int previousCount = indicesByField.size();
+            for (FieldMapping field : fields) {
+                indicesByField.computeIfAbsent(field, _ -> new BitSet()).set(number);
+            }
+            memoryReserver.accept((indicesByField.size() - previousCount) * (FIELD_BYTES + catalogs.size() / 2L));
+        }
+        return indicesByField;
+    }
+
+    private void addFieldAndMultiFields(FieldMapping field, BitSet indices) {
+        if (!field.isObject()) {
+            addField(field.name(), field, indices);
+            field.multiFields().forEach(multiField -> addFieldAndMultiFields(multiField, indices));
+        }
+    }
+
+    private void addAliases() {
+        for (int number = 0; number < catalogs.size(); number++) {
+            FieldCatalog catalog = catalogs.get(number);
+            BitSet index = new BitSet();
+            index.set(number);
+            for (String alias : catalog.getMapping().getAliases().keySet()) {
+                catalog.getVariants(alias).forEach(field -> addField(alias, field, index));
+            }
+        }
+    }
+
+    private void addField(String name, FieldMapping field, BitSet indices) {
+        fieldPaths.computeIfAbsent(name, _ -> new BitSet()).or(indices);
+        if (Wildcards.matchesAny(patterns, name)) {
+            addCapability(name, getTypeFamily(field), field.isSearchable(), field.isAggregatable(), indices);
+            for (String path = Mapping.getParentPath(name); !path.isEmpty(); path = Mapping.getParentPath(path)) {
+                enclosingPaths.computeIfAbsent(path, _ -> new BitSet()).or(indices);
+            }
+        }
+    }
+
+    private void addObjects() {
+        enclosingPaths.forEach((path, indices) -> {
+            indices.andNot(fieldPaths.getOrDefault(path, new BitSet()));
+            BitSet nestedIndices = new BitSet();
+            indices.stream()
+                    .filter(number -> catalogs.get(number).getMapping().isNested(path))
+                    .forEach(nestedIndices::set);
+            indices.andNot(nestedIndices);
+            addCapability(path, "nested", false, false, nestedIndices);
+            addCapability(path, "object", false, false, indices);
+        });
+    }
+
+    private void addCapability(String name, String type, boolean searchable, boolean aggregatable, BitSet indices) {
+        if (!indices.isEmpty()) {
+            Capability capability = typesByField
+                    .computeIfAbsent(name, _ -> new TreeMap<>())
+                    .computeIfAbsent(type, _ -> new Capability());
+            capability.indices.or(indices);
+            capability.searchable &= searchable;
+            capability.aggregatable &= aggregatable;
+        }
+    }
+
+    private void addUnmappedType(Map<String, Capability> capabilities) {
+        Capability unmapped = new Capability();
+        unmapped.searchable = false;
+        unmapped.aggregatable = false;
+        unmapped.indices.set(0, catalogs.size());
+        capabilities.values().forEach(capability -> unmapped.indices.andNot(capability.indices));
+        if (!unmapped.indices.isEmpty()) {
+            capabilities.put("unmapped", unmapped);
+        }
+    }
+
+    private static String getTypeFamily(FieldMapping field) {
+        return switch (field.typeName()) {
+            case "constant_keyword", "wildcard" -> "keyword";
+            case "match_only_text" -> "text";
+            default -> field.typeName();
+        };
+    }
+
+    private void writeField(JsonGenerator generator, String name, Map<String, Capability> capabilities)
+            throws IOException {
+        generator.writeObjectFieldStart(name);
+        for (Map.Entry<String, Capability> entry : capabilities.entrySet()) {
+            Capability capability = entry.getValue();
+            generator.writeObjectFieldStart(entry.getKey());
+            generator.writeStringField("type", entry.getKey());
+            generator.writeBooleanField("metadata_field", FieldCatalog.isMetadataName(name));
+            generator.writeBooleanField("searchable", capability.searchable);
+            generator.writeBooleanField("aggregatable", capability.aggregatable);
+            if (capabilities.size() > 1) {
+                generator.writeObjectField(
+                        "indices",
+                        capability.indices.stream().mapToObj(indexNames::get).toList());
+            }
+            generator.writeEndObject();
+        }
+        generator.writeEndObject();
+    }
+}

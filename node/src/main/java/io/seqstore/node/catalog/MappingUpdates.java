@@ -5,7 +5,6 @@ import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.ObjectMode;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /** Checks a mapping update against the dynamic fields of its index. */
@@ -21,8 +20,6 @@ public final class MappingUpdates {
                 .filter(field -> requested.isDefined(field.name())
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
                         || needsDefinition(requested, field.name()))
-                // The first variant of a path becomes explicit, so the update can select any of them.
-                .sorted(Comparator.comparing(field -> !hasSameType(requested, field)))
                 .toList();
         return Mapping.parse(current.toJson(redefinedFields)).merge(update);
     }
@@ -32,10 +29,5 @@ public final class MappingUpdates {
         ObjectMode mode = mapping.getObjectMode(path);
         return (mode == ObjectMode.STATIC || mode == ObjectMode.STRICT)
                 && Arrays.stream(path.split("\\.", -1)).noneMatch(String::isBlank);
-    }
-
-    private static boolean hasSameType(Mapping mapping, FieldMapping field) {
-        FieldMapping explicitField = mapping.getField(field.name());
-        return explicitField != null && explicitField.typeName().equals(field.typeName());
     }
 }

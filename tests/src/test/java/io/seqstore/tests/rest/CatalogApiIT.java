@@ -76,7 +76,8 @@ class CatalogApiIT extends SharedCluster {
         second.checkError(update.formatted("'text':{'type':'keyword'}"), 400, "from type [text] to [keyword]");
         second.checkError(update.formatted("'object':{'type':'long'}"), 400, "from type [object] to [long]");
         second.checkError(update.formatted("'text.a':{'type':'long'}"), 400, "from type [text] to [object]");
-        second.sendRequest(update.formatted("'mixed':{'type':'float'}"));
+        second.checkError(update.formatted("'mixed':{'type':'float'}"), 400, "from type [long] to [float]");
+        second.sendRequest(update.formatted("'mixed':{'type':'long'}"));
         second.sendRequest(update.formatted("'text':{'type':'text','fields':{'raw':{'type':'keyword'}}}"));
         first.sendRequest("POST /dynamic/_doc?refresh=true {'text':'Two words'}");
         first.checkResponse("POST /dynamic/_count {'query':{'term':{'text.keyword':'Two words'}}}", 200, "{'count':2}");

@@ -18,6 +18,7 @@ public record MemberStatus(
         long term,
         EntryId lastEntry,
         DirectoryState directoryState,
+        boolean leader,
         List<NodeAddress> committedVoters,
         List<NodeAddress> latestVoters) {
     /**
@@ -27,6 +28,10 @@ public record MemberStatus(
     public static boolean isMajorityReplaced(Collection<MemberStatus> statuses) {
         return statuses.size() > 1
                 && statuses.stream().filter(MemberStatus::isReplaced).count() > statuses.size() / 2;
+    }
+
+    boolean isCurrent() {
+        return directoryState == DirectoryState.CURRENT;
     }
 
     public boolean isReplaced() {
@@ -39,6 +44,7 @@ public record MemberStatus(
                 reader.readVarLong(),
                 EntryId.readFrom(reader),
                 reader.readEnum(DirectoryState.values()),
+                reader.readBoolean(),
                 ControllerMembership.readVoters(reader),
                 ControllerMembership.readVoters(reader));
     }
@@ -46,7 +52,8 @@ public record MemberStatus(
     WireWriter encode() {
         WireWriter writer = lastEntry
                 .writeTo(new WireWriter().writeLong(gateId).writeVarLong(term))
-                .writeEnum(directoryState);
+                .writeEnum(directoryState)
+                .writeBoolean(leader);
         return ControllerMembership.writeVoters(
                 ControllerMembership.writeVoters(writer, committedVoters), latestVoters);
     }

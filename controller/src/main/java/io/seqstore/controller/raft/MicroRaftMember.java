@@ -1,5 +1,6 @@
 package io.seqstore.controller.raft;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.microraft.MembershipChangeMode;
@@ -24,7 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,6 +100,8 @@ public final class MicroRaftMember implements Raft {
                         (sender, payload) -> callSession(current -> {
                             if (current.node != null) {
                                 current.node.handleMessage(MicroRaftCodec.decodeMessage(new Voter(sender), payload));
+                                // The response tells the leader that a large request is handled, fsync included.
+                                current.node.runTasks();
                             }
                             return completedFuture(new WireWriter(0));
                         }));
@@ -139,9 +141,7 @@ public final class MicroRaftMember implements Raft {
         return callLeader(_ -> {
             requireLeaderTerm(term);
             return waitForStatuses(
-                    getOtherVoters(),
-                    voters.size() / 2,
-                    status -> status.term() == term && status.directoryState() == DirectoryState.CURRENT);
+                    getOtherVoters(), voters.size() / 2, status -> status.term() == term && status.isCurrent());
         });
     }
 
@@ -161,11 +161,12 @@ public final class MicroRaftMember implements Raft {
                     voters.stream().filter(voter -> !newVoters.contains(voter)).findFirst();
             CompletableFuture<?> change;
             if (added.isPresent()) {
-                // The change takes effect at once, so a voter that runs no Raft member could cost the quorum.
-                change = waitForStatuses(List.of(added.get()), 1, _ -> true).thenCompose(_ -> {
-                    addressOverrides.put(added.get().name(), added.get());
-                    return changeVoter(added.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
-                });
+                // The change takes effect at once, so a voter whose gate has not opened could cost the quorum.
+                change = waitForStatuses(List.of(added.get()), 1, status -> status.term() > 0)
+                        .thenCompose(_ -> {
+                            addressOverrides.put(added.get().name(), added.get());
+                            return changeVoter(added.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+                        });
             } else if (removed.isEmpty()) {
                 // This commits an earlier change whose outcome was unknown.
                 return node.replicate(new byte[0]).thenApply(_ -> true);
@@ -240,7 +241,8 @@ public final class MicroRaftMember implements Raft {
             session = new Session(
                     store,
                     new MicroRaftStateMachine(stateMachine, store),
-                    new VotingGate(nodeName, ports.random().nextLong(), directory.getState()));
+                    new VotingGate(
+                            settings, ports.random().nextLong(), directory.getState(), directory.isConfigurationNew()));
             voters = resolveVoters(log.getVoters());
             session.stateMachine.restoreSnapshot();
         } catch (IOException | RuntimeException e) {
@@ -275,16 +277,7 @@ public final class MicroRaftMember implements Raft {
         }
         if (ports.directory().getState() != DirectoryState.CURRENT
                 && current.elapsedMillis % STATUS_INTERVAL_MILLIS == 0) {
-            // The log's voters may all have been removed since, and the configured ones then know their successors.
-            requestStatuses(
-                    Stream.concat(
-                                    current.gate.findPeers(getStatus(current)).stream(),
-                                    settings.initialVoters().stream())
-                            .filter(voter -> !voter.name().equals(nodeName))
-                            .map(loop::resolveAddress)
-                            .distinct()
-                            .toList(),
-                    (voter, status) -> current.gate.recordStatus(voter.name(), status));
+            requestStatuses(resolveVoters(current.gate.findPeers(getStatus(current))), current.gate::recordStatus);
         }
         current.elapsedMillis += MicroRaftScheduler.TICK_MILLIS;
         if (current.node != null) {
@@ -302,11 +295,11 @@ public final class MicroRaftMember implements Raft {
 
     /** Follows every task: runs what the task has queued in MicroRaft, and acts on the result. */
     private void advanceSession(Session current) {
-        boolean running = true;
+        boolean running = false;
         try {
             running = current.stateMachine.getFailure() == null && runNode(current);
         } catch (IOException e) {
-            running = false;
+            current.store.refuseWrites(e);
         } finally {
             RuntimeException failure = current.stateMachine.getFailure();
             if (failure != null) {
@@ -324,13 +317,14 @@ public final class MicroRaftMember implements Raft {
     private boolean runNode(Session current) throws IOException {
         boolean verified = ports.directory().getState() == DirectoryState.CURRENT;
         if (!verified) {
-            Duration timeout = settings.rejoinTimeout();
-            current.gate.evaluateStatuses(
-                    getStatus(current), !timeout.isNegative() && current.elapsedMillis > timeout.toMillis());
+            current.gate.evaluateStatuses(getStatus(current), current.elapsedMillis);
         }
         if (current.node == null) {
             if (!current.gate.isOpen()) {
                 return true;
+            }
+            if (!current.isCaughtUp()) {
+                current.store.replaceInitialVoters(current.gate.findCommittedVoters(getStatus(current)));
             }
             current.node = new MicroRaftNode(
                     settings, ports, loop, current.store, current.stateMachine, current.gate.getMinimumTerm());
@@ -374,7 +368,7 @@ public final class MicroRaftMember implements Raft {
 
     /** The successor is the voter that answers first. */
     private CompletableFuture<Ordered<Object>> transferLeadership(RaftNode node) {
-        return waitForStatuses(getOtherVoters(), 1, status -> status.directoryState() == DirectoryState.CURRENT)
+        return waitForStatuses(getOtherVoters(), 1, MemberStatus::isCurrent)
                 .thenCompose(successor -> node.transferLeadership(new Voter(successor)));
     }
 
@@ -427,6 +421,7 @@ public final class MicroRaftMember implements Raft {
                 log.term(),
                 log.getLastEntry(),
                 ports.directory().getState(),
+                leaderTerm > 0,
                 log.snapshot().voters(),
                 log.getVoters());
     }
@@ -438,6 +433,7 @@ public final class MicroRaftMember implements Raft {
     private List<NodeAddress> resolveVoters(List<NodeAddress> addresses) {
         return addresses.stream()
                 .map(loop::resolveAddress)
+                .distinct()
                 .sorted(Comparator.comparing(NodeAddress::name))
                 .toList();
     }
@@ -502,6 +498,13 @@ public final class MicroRaftMember implements Raft {
         @Override
         public boolean acceptsCandidate(EntryId lastEntry) {
             return session != null && session.gate.acceptsLog(lastEntry) && lastEntry.index() >= witnessedIndex;
+        }
+
+        @Override
+        public void restartNode(long minimumTerm) {
+            Session current = requireNonNull(session);
+            current.stateMachine.restoreSnapshot();
+            current.node = new MicroRaftNode(settings, ports, this, current.store, current.stateMachine, minimumTerm);
         }
 
         private void runTask(Runnable task) {

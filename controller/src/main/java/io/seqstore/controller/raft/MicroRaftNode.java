@@ -4,7 +4,6 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.exception.RaftNodeFatalException;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -34,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class MicroRaftNode implements Transport {
     private static final int ELECTION_ATTEMPT_COUNT = 20;
     private static final long ELECTION_RETRY_MILLIS = 10;
+    private static final int PRE_VOTE_TICKS = 4;
     private static final int LARGE_REQUEST_BYTES = 64 << 10;
     private static final Duration LARGE_REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
@@ -45,6 +45,9 @@ final class MicroRaftNode implements Transport {
         NodeAddress resolveAddress(NodeAddress address);
 
         boolean acceptsCandidate(EntryId lastEntry);
+
+        /** Replaces this node by one that starts in {@code minimumTerm}. */
+        void restartNode(long minimumTerm);
     }
 
     private final Voter localVoter;
@@ -60,7 +63,11 @@ final class MicroRaftNode implements Transport {
     private int acknowledgedTerm;
     private int remainingAttemptCount;
     private int attemptTerm;
-    private boolean yielding;
+    private long tickCount;
+    /** Until this tick, this node's pre-vote takes precedence over that of a less advanced candidate. */
+    private long precedenceEndTick;
+    /** Until this tick, this node leaves the election to a candidate that got its pre-vote. */
+    private long yieldEndTick;
 
     MicroRaftNode(
             RaftSettings settings,
@@ -115,7 +122,9 @@ final class MicroRaftNode implements Transport {
     boolean runTasks() {
         try {
             scheduler.runTasks();
-        } catch (RaftNodeFatalException e) {
+        } catch (RuntimeException | AssertionError e) {
+            // Besides a failed write, this can be a transfer of the leadership to a voter that was removed meanwhile.
+            store.refuseWrites(new IOException("MicroRaft failed: " + e, e));
             return false;
         }
         return node.getStatus() != RaftNodeStatus.TERMINATED;
@@ -123,21 +132,18 @@ final class MicroRaftNode implements Transport {
 
     /** A member that has not caught up gets no timeout, since it could elect itself from an early list of voters. */
     void advanceTick(int timeoutMultiplier, boolean caughtUp) {
+        tickCount++;
         scheduler.advanceTick(timeoutMultiplier);
         if (caughtUp) {
             scheduler.fireTimers(false);
         }
     }
 
-    /**
-     * Lets the timeouts expire repeatedly, until the term changes or a leader is heard. Other voters may do so at the same
-     * time, so meanwhile only the one with the most advanced log gets pre-votes, and the vote is not split.
-     */
+    /** Lets the timeouts expire repeatedly, until the term changes or a leader is heard. */
     void startElection() {
         boolean scheduled = remainingAttemptCount > 0;
         remainingAttemptCount = ELECTION_ATTEMPT_COUNT;
         attemptTerm = node.getTerm().getTerm();
-        yielding = false;
         if (!scheduled) {
             attemptElection();
         }
@@ -146,6 +152,7 @@ final class MicroRaftNode implements Transport {
     void handleMessage(RaftMessage message) {
         int term = node.getTerm().getTerm();
         if (term != acknowledgedTerm) {
+            yieldEndTick = 0;
             acknowledgedTerm = term;
             acknowledgments = new FollowerAcknowledgments();
         }
@@ -158,6 +165,9 @@ final class MicroRaftNode implements Transport {
                 && isLeader()
                 && acknowledgments.showsLostEntry(response)) {
             startElection();
+        } else if (message instanceof PreVoteResponse && message.getTerm() > term + 1 && getLeaderName() == null) {
+            // MicroRaft takes no term from a pre-vote, so the only voter that can be elected could be refused for ever.
+            host.restartNode(message.getTerm());
         } else if (admitMessage(message, term)) {
             node.handle(message);
         }
@@ -171,6 +181,14 @@ final class MicroRaftNode implements Transport {
         boolean voting = node.getEffectiveMembers().getVotingMembers().contains(localVoter);
         if (target == null || (candidateEntry != null && !(voting && host.acceptsCandidate(candidateEntry)))) {
             return;
+        }
+        if (message instanceof PreVoteResponse response && response.isGranted()) {
+            yieldEndTick = tickCount + PRE_VOTE_TICKS;
+        } else if (message instanceof PreVoteRequest) {
+            if (tickCount < yieldEndTick) {
+                return;
+            }
+            precedenceEndTick = tickCount + PRE_VOTE_TICKS;
         }
         try {
             store.flushVote();
@@ -200,24 +218,23 @@ final class MicroRaftNode implements Transport {
         return true;
     }
 
+    /** Of two simultaneous candidates, only one passes the pre-vote, so that the vote is not split. */
     private boolean admitMessage(RaftMessage message, int term) {
-        EntryId candidateEntry = findCandidateEntry(message);
-        if (candidateEntry != null && !host.acceptsCandidate(candidateEntry)) {
-            return false;
-        } else if (message instanceof AppendEntriesRequest && message.getTerm() >= term) {
+        if (message instanceof AppendEntriesRequest && message.getTerm() >= term) {
             attemptTerm = -1;
+        } else if (message instanceof PreVoteResponse response) {
+            precedenceEndTick = response.isGranted() ? precedenceEndTick : 0;
+            return tickCount >= yieldEndTick;
         }
-        if (remainingAttemptCount == 0 || term != attemptTerm) {
+        EntryId candidateEntry = findCandidateEntry(message);
+        if (candidateEntry == null) {
             return true;
-        } else if (message instanceof PreVoteRequest && candidateEntry != null) {
-            int order = candidateEntry.compareTo(store.getLog().getLastEntry());
-            boolean preferred = order != 0
-                    ? order > 0
-                    : ((Voter) message.getSender()).getId().compareTo(localVoter.getId()) < 0;
-            yielding |= preferred;
-            return preferred;
         }
-        return !(yielding && message instanceof PreVoteResponse);
+        int order = candidateEntry.compareTo(store.getLog().getLastEntry());
+        boolean preferred =
+                order != 0 ? order > 0 : ((Voter) message.getSender()).getId().compareTo(localVoter.getId()) < 0;
+        return host.acceptsCandidate(candidateEntry)
+                && (preferred || message instanceof VoteRequest || tickCount >= precedenceEndTick);
     }
 
     private void attemptElection() {
@@ -225,7 +242,8 @@ final class MicroRaftNode implements Transport {
             remainingAttemptCount = 0;
         } else if (--remainingAttemptCount > 0) {
             scheduler.expireClock();
-            if (!yielding && host.acceptsCandidate(store.getLog().getLastEntry())) {
+            if (tickCount >= yieldEndTick
+                    && host.acceptsCandidate(store.getLog().getLastEntry())) {
                 scheduler.fireTimers(true);
             }
             host.getEventLoop().schedule(ELECTION_RETRY_MILLIS, this::attemptElection);

@@ -2,6 +2,7 @@ package io.seqstore.controller.raft;
 
 import static io.seqstore.controller.raft.MicroRaftCodec.MODEL;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
@@ -83,11 +84,19 @@ final class MicroRaftStore implements RaftStore {
     }
 
     void refuseWrites(IOException reason) {
-        failure = reason;
+        failure = requireNonNullElse(failure, reason);
     }
 
     void rewriteLog(DirectoryState state) throws IOException {
         writeDirectory(() -> directory.writeLog(getLog(), state));
+    }
+
+    /** Without a snapshot, the first voters are only this member's configuration or its past, in which it may be alone. */
+    void replaceInitialVoters(List<NodeAddress> voters) throws IOException {
+        if (snapshot.lastEntry().equals(EntryId.NONE)) {
+            snapshot = new RaftLog.Snapshot(EntryId.NONE, voters, snapshot.state());
+            rewriteLog(directory.getState());
+        }
     }
 
     /** Must precede each message. */

@@ -20,7 +20,7 @@ public interface Raft {
         byte[] takeSnapshot();
 
         /**
-         * Replaces the state, also with an earlier one after a disk failure. An empty {@code snapshot} is the initial
+         * Replaces the state, also with an earlier one while this member does not lead. An empty {@code snapshot} is the initial
          * state, with index 0.
          */
         void restoreSnapshot(long index, byte[] snapshot);

@@ -48,6 +48,8 @@ public final class RaftDirectory {
     private final FileIdentifier identifier;
     private final Map<Path, byte[]> corruptFiles = new HashMap<>();
     private DirectoryState state = DirectoryState.REPLACED;
+    private String configuration = "";
+    private String recordedConfiguration = "";
     private long sequenceNumber;
     private long fileBytes;
     private int fileCount;
@@ -88,7 +90,8 @@ public final class RaftDirectory {
             writeFile(directory.resolve(markerName), new byte[0]);
             fingerprint = computeFingerprint(markerName);
         }
-        byte[] bytes = RaftLogFormat.encodeFile(log, newSequenceNumber, fingerprint);
+        recordedConfiguration = newState == DirectoryState.CURRENT ? configuration : recordedConfiguration;
+        byte[] bytes = RaftLogFormat.encodeFile(log, newSequenceNumber, fingerprint, recordedConfiguration);
         List<String> names = LOG_NAMES.subList(0, countFiles(log));
         for (String name : names) {
             writeFile(directory.resolve(name), bytes);
@@ -111,7 +114,7 @@ public final class RaftDirectory {
      */
     RaftLog readLog(List<NodeAddress> initialVoters) throws IOException {
         var emptyLog = new RaftLog(0, null, new RaftLog.Snapshot(EntryId.NONE, initialVoters, new byte[0]), List.of());
-        Content best = new Content(emptyLog, 0, "", true);
+        Content best = new Content(emptyLog, 0, "", "", true);
         Comparator<Content> order =
                 Comparator.comparingLong(Content::sequenceNumber).thenComparing(content -> !content.corrupt());
         for (String name : LOG_NAMES) {
@@ -122,6 +125,9 @@ public final class RaftDirectory {
             }
         }
         sequenceNumber = best.sequenceNumber();
+        configuration =
+                initialVoters.stream().map(NodeAddress::name).sorted().toList().toString();
+        recordedConfiguration = best.configuration();
         state = classifyContent(best);
         RaftLog log = best.log();
         return log.getLastEntry().equals(EntryId.NONE)
@@ -150,6 +156,12 @@ public final class RaftDirectory {
 
     DirectoryState getState() {
         return state;
+    }
+
+    /** Returns whether {@code cluster.controllers} may have changed since the directory was last current. */
+    boolean isConfigurationNew() {
+        return state == DirectoryState.REPLACED
+                || !(recordedConfiguration.isEmpty() || recordedConfiguration.equals(configuration));
     }
 
     long getFileBytes() {

@@ -30,19 +30,21 @@ final class RaftLogFormat {
     /**
      * @param sequenceNumber grows with every frame and every rewrite of the file
      * @param fingerprint the name and identity of the marker file, or empty if the directory counts as replaced
+     * @param configuration the names of the configured voters when the directory was last current, or empty
      * @param corrupt {@code log} is only the part that precedes a corruption
      */
-    record Content(RaftLog log, long sequenceNumber, String fingerprint, boolean corrupt) {}
+    record Content(RaftLog log, long sequenceNumber, String fingerprint, String configuration, boolean corrupt) {}
 
     private RaftLogFormat() {}
 
     /** Returns a whole file, whose {@link Content#sequenceNumber} is {@code sequenceNumber}. */
-    static byte[] encodeFile(RaftLog log, long sequenceNumber, String fingerprint) {
+    static byte[] encodeFile(RaftLog log, long sequenceNumber, String fingerprint, String configuration) {
         RaftLog.Snapshot snapshot = log.snapshot();
         byte[] block = FileFormat.RAFT_LOG.encodeContent(writer -> {
             writer.writeVarLong(sequenceNumber)
                     .writeVarInt(log.entries().size())
                     .writeString(fingerprint)
+                    .writeString(configuration)
                     .writeVarLong(log.term())
                     .writeOptionalString(log.votedFor());
             ControllerMembership.writeVoters(snapshot.lastEntry().writeTo(writer), snapshot.voters())
@@ -85,6 +87,7 @@ final class RaftLogFormat {
         long sequenceNumber = block.readVarLong();
         int missingFrameCount = block.readVarInt();
         String fingerprint = block.readString();
+        String configuration = block.readString();
         long term = block.readVarLong();
         String votedFor = block.readOptionalString();
         var snapshot = new RaftLog.Snapshot(
@@ -102,6 +105,7 @@ final class RaftLogFormat {
                 new RaftLog(term, votedFor, snapshot, entries),
                 sequenceNumber - missingFrameCount,
                 fingerprint,
+                configuration,
                 missingFrameCount > 0 || !isTorn(bytes, offset));
     }
 

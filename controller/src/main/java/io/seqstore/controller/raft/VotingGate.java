@@ -2,9 +2,11 @@ package io.seqstore.controller.raft;
 
 import io.seqstore.common.NodeAddress;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -12,28 +14,31 @@ import java.util.stream.Stream;
  * Keeps a member that may have lost votes or entries from breaking Raft's assumptions.
  *
  * <p>Unless its directory is {@link DirectoryState#CURRENT}, it takes no part in Raft until it has the status of all other
- * voters, or more than half of them report a directory that was not replaced. Whatever it promised before is known to one
+ * voters, or of more than half of them with their leader. Whatever it promised before is known to one
  * of those. It then starts in their highest term, and supports only candidates, itself included, with a log as advanced as
  * theirs. If most directories were replaced, a committed entry may be in no log, and it also needs an approval. Not
  * thread-safe.
  */
 final class VotingGate {
-    private final String nodeName;
+    private final RaftSettings settings;
     private final long id;
+    private final boolean configurationNew;
     private final Map<String, MemberStatus> statuses = new TreeMap<>();
     private boolean open;
     private boolean approved;
     private long minimumTerm;
     private EntryId minimumEntry = EntryId.NONE;
 
-    VotingGate(String nodeName, long id, DirectoryState state) {
-        this.nodeName = nodeName;
+    /** {@code configurationNew} tells that the configured voters may be newer than the directory. */
+    VotingGate(RaftSettings settings, long id, DirectoryState state, boolean configurationNew) {
+        this.configurationNew = configurationNew;
+        this.settings = settings;
         this.id = id;
         open = state == DirectoryState.CURRENT;
     }
 
-    void recordStatus(String voterName, MemberStatus status) {
-        if (statuses.put(voterName, status) == null) {
+    void recordStatus(NodeAddress voter, MemberStatus status) {
+        if (statuses.put(voter.name(), status) == null && !open) {
             // The first report bounds the terms in which this member can have voted before its start.
             minimumTerm = Math.max(minimumTerm, status.term());
         }
@@ -43,30 +48,45 @@ final class VotingGate {
         approved = true;
     }
 
-    /** Returns the other voters, as the most advanced known log has them before and after its last change of voters. */
+    /** Returns whom to ask. If the log's voters were all removed since, the configured ones know their successors. */
     List<NodeAddress> findPeers(MemberStatus ownStatus) {
         MemberStatus reference = selectMostAdvanced(ownStatus);
-        return Stream.concat(reference.committedVoters().stream(), reference.latestVoters().stream())
-                .filter(voter -> !voter.name().equals(nodeName))
-                .distinct()
-                .toList();
+        return selectOthers(Stream.of(reference.committedVoters(), reference.latestVoters(), settings.initialVoters())
+                .flatMap(List::stream));
     }
 
     /**
-     * Opens the gate if the reports suffice. An open gate takes the newest sufficient reports, since the entry that it
-     * waits for may be an uncommitted one that its only holder has lost.
+     * Opens the gate if the reports suffice for the voters of the most advanced log. An open gate takes the newest
+     * sufficient reports, since the entry that it waits for may be an uncommitted one that its only holder has lost.
      */
-    void evaluateStatuses(MemberStatus ownStatus, boolean timedOut) {
+    void evaluateStatuses(MemberStatus ownStatus, long elapsedMillis) {
         MemberStatus reference = selectMostAdvanced(ownStatus);
-        if ((hasEnoughReports(ownStatus, reference.committedVoters())
-                        && hasEnoughReports(ownStatus, reference.latestVoters()))
-                || (timedOut && ownStatus.directoryState() == DirectoryState.UNVERIFIED)) {
+        boolean timedOut = ownStatus.directoryState() == DirectoryState.UNVERIFIED
+                && !settings.rejoinTimeout().isNegative()
+                && elapsedMillis > settings.rejoinTimeout().toMillis();
+        // A configured voter that the known logs lack may have been added after all of them.
+        Set<String> knownNames = new HashSet<>(statuses.keySet());
+        reference.latestVoters().forEach(voter -> knownNames.add(voter.name()));
+        boolean peersMissing = configurationNew
+                && !reference.leader()
+                && !selectOthers(settings.initialVoters().stream()).stream()
+                        .allMatch(voter -> knownNames.contains(voter.name()));
+        if (timedOut
+                || (!peersMissing
+                        && hasEnoughReports(ownStatus, reference.committedVoters())
+                        && hasEnoughReports(ownStatus, reference.latestVoters()))) {
             open = true;
-            minimumEntry = findPeers(ownStatus).stream()
-                    .map(voter -> statuses.getOrDefault(voter.name(), ownStatus).lastEntry())
-                    .max(Comparator.naturalOrder())
-                    .orElse(EntryId.NONE);
+            minimumEntry =
+                    findReports(Stream.concat(reference.committedVoters().stream(), reference.latestVoters().stream()))
+                            .stream()
+                            .map(MemberStatus::lastEntry)
+                            .max(Comparator.naturalOrder())
+                            .orElse(EntryId.NONE);
         }
+    }
+
+    List<NodeAddress> findCommittedVoters(MemberStatus ownStatus) {
+        return selectMostAdvanced(ownStatus).committedVoters();
     }
 
     long getId() {
@@ -86,22 +106,42 @@ final class VotingGate {
     }
 
     private boolean hasEnoughReports(MemberStatus ownStatus, List<NodeAddress> voters) {
-        List<String> names = voters.stream()
-                .map(NodeAddress::name)
-                .filter(name -> !name.equals(nodeName))
-                .toList();
-        List<MemberStatus> reports =
-                names.stream().map(statuses::get).filter(Objects::nonNull).toList();
+        int otherCount = selectOthers(voters.stream()).size();
+        List<MemberStatus> reports = findReports(voters.stream());
         boolean majorityReplaced = MemberStatus.isMajorityReplaced(
                 Stream.concat(reports.stream(), Stream.of(ownStatus)).toList());
-        return (reports.size() == names.size() && (!majorityReplaced || approved))
-                || reports.stream().filter(status -> !status.isReplaced()).count() > names.size() / 2;
+        if (reports.size() == otherCount && (!majorityReplaced || approved)) {
+            return true;
+        }
+        // A silent voter may be a leader that still counts a lost acknowledgment, so one of the others must lead.
+        long currentCount = reports.stream().filter(MemberStatus::isCurrent).count();
+        if (currentCount > otherCount / 2
+                && reports.stream().anyMatch(status -> status.leader() && status.term() >= minimumTerm)) {
+            return true;
+        }
+        // After a reboot of all, none can lead first. One image among the directories then still hides no entry.
+        return !ownStatus.isReplaced()
+                && currentCount <= voters.size() / 2
+                && reports.stream().filter(status -> !status.isReplaced()).count() > voters.size() / 2;
+    }
+
+    private List<MemberStatus> findReports(Stream<NodeAddress> voters) {
+        return voters.map(voter -> statuses.get(voter.name()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private List<NodeAddress> selectOthers(Stream<NodeAddress> voters) {
+        return voters.filter(
+                        voter -> !voter.name().equals(settings.localAddress().name()))
+                .distinct()
+                .toList();
     }
 
     private MemberStatus selectMostAdvanced(MemberStatus ownStatus) {
+        Comparator<MemberStatus> order =
+                Comparator.comparing(MemberStatus::lastEntry).thenComparing(MemberStatus::leader);
         return statuses.values().stream()
-                .reduce(
-                        ownStatus,
-                        (best, status) -> status.lastEntry().compareTo(best.lastEntry()) > 0 ? status : best);
+                .reduce(ownStatus, (best, status) -> order.compare(status, best) > 0 ? status : best);
     }
 }

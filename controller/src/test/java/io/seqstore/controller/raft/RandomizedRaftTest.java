@@ -20,9 +20,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs random faults under load. {@code -Draft.firstSeed} and {@code -Draft.seedCount} choose other runs. */
 class RandomizedRaftTest {
+    private static final Logger LOG = LoggerFactory.getLogger(RandomizedRaftTest.class);
     private static final List<String> NAMES = List.of("a", "b", "c", "d", "e");
     private static final int FAULT_COUNT = 80;
 
@@ -52,6 +55,8 @@ class RandomizedRaftTest {
         private final Map<String, MemoryDisk> images = new HashMap<>();
         /** The members that have lost data, or never had any, and have not caught up. */
         private final Set<String> damagedNames = new TreeSet<>();
+
+        private final Set<String> imageNames = new TreeSet<>();
 
         private List<NodeAddress> targetVoters;
         private boolean changingVoters;
@@ -115,7 +120,15 @@ class RandomizedRaftTest {
 
         private void injectFault(String name) {
             Machine machine = group.getMachine(name);
-            switch (random.nextInt(18)) {
+            int kind = random.nextInt(18);
+            LOG.debug(
+                    "timeMillis={} kind={} name={} targetVoters={} members={}",
+                    group.nowMillis,
+                    kind,
+                    name,
+                    targetVoters,
+                    group);
+            switch (kind) {
                 case 0 -> group.killMember(name, random.nextBoolean());
                 case 1 -> group.losePower(name);
                 case 2 -> failDuringWrite(machine, () -> group.losePower(name));
@@ -169,7 +182,7 @@ class RandomizedRaftTest {
             });
         }
 
-        /** Only a minority may lose data. A sole voter survives a corrupt byte. */
+        /** Only a minority may lose data, and only one by an image. A sole voter survives a corrupt byte. */
         private void damageDisk(String name, Machine machine) {
             long damagedCount = damagedNames.stream()
                     .filter(other -> isVoter(other) && !other.equals(name))
@@ -185,11 +198,14 @@ class RandomizedRaftTest {
                 group.losePower(name);
             }
             group.killMember(name, random.nextBoolean());
-            switch (sole ? 0 : random.nextInt(3)) {
+            imageNames.retainAll(damagedNames);
+            switch (sole ? 0 : random.nextInt(imageNames.isEmpty() ? 3 : 2)) {
                 case 0 -> corruptByte(machine.disk);
                 case 1 -> machine.disk = new MemoryDisk();
-                default ->
+                default -> {
+                    imageNames.add(name);
                     machine.disk = images.getOrDefault(name, new MemoryDisk()).copyAfterPowerLoss(random);
+                }
             }
             if (random.nextBoolean()) {
                 group.startMember(name);

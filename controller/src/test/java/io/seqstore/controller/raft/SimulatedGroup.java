@@ -141,7 +141,11 @@ final class SimulatedGroup {
         for (Machine other : machines.values()) {
             Member member = other.member;
             if (detected && member != null) {
-                scheduleEvent(random.nextInt(1, 2 + maxDelayMillis), () -> member.raft.handleNodeDisconnected(name));
+                // The end of a connection follows its last message.
+                long delayMillis = Math.max(0, deliveryTimesMillis.getOrDefault(name + member.name, 0L) - nowMillis);
+                scheduleEvent(
+                        delayMillis + random.nextInt(1, 2 + maxDelayMillis),
+                        () -> member.raft.handleNodeDisconnected(name));
             }
         }
     }
@@ -206,11 +210,16 @@ final class SimulatedGroup {
 
     void waitUntil(BooleanSupplier condition) {
         assertThat(runUntil(condition, 120_000))
-                .as(() -> "condition within 120 s; members="
-                        + machines.values().stream()
-                                .map(machine -> machine.member)
-                                .toList())
+                .as(() -> "condition within 120 s; members=" + this)
                 .isTrue();
+    }
+
+    @Override
+    public String toString() {
+        return machines.values().stream()
+                .map(machine -> machine.member)
+                .toList()
+                .toString();
     }
 
     private boolean runUntil(BooleanSupplier condition, long timeoutMillis) {
@@ -244,7 +253,6 @@ final class SimulatedGroup {
         long leaderTerm;
         long appliedIndex;
         long busyUntilMillis;
-        int restoredSnapshotCount;
         boolean diverging;
         RuntimeException failure;
 
@@ -329,7 +337,6 @@ final class SimulatedGroup {
 
         @Override
         public void restoreSnapshot(long index, byte[] snapshot) {
-            restoredSnapshotCount += index > 0 ? 1 : 0;
             setState(index, snapshot.length == 0 ? 0 : new WireReader(snapshot).readLong());
         }
 

@@ -1,0 +1,240 @@
+package io.seqstore.controller.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.NodeAddress;
+import io.seqstore.controller.raft.SimulatedGroup.Member;
+import io.seqstore.storage.io.MemoryDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Single scenarios on simulated time. */
+class RaftGroupTest {
+    private static final int SEED_COUNT = 50;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void closedConnectionElectsALeaderInOneTermWithoutATimeout(int voterCount) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            SimulatedGroup group = createGroup(seed, voterCount);
+            Member leader = group.waitForLeader();
+            group.appendEntry(leader, 8);
+            group.runFor(seed % 4);
+            long startMillis = group.nowMillis;
+            group.killMember(leader.name, true);
+            assertThat(group.waitForLeader().leaderTerm).isEqualTo(leader.leaderTerm + 1);
+            assertThat(group.nowMillis - startMillis).as("seed=%d", seed).isLessThan(voterCount == 3 ? 50 : 200);
+        }
+    }
+
+    @Test
+    void leaderWithAStalledDiskIsReplaced() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            SimulatedGroup group = createGroup(seed, 3);
+            Member leader = group.waitForLeader();
+            group.getMachine(leader.name).fsyncMillis = 60_000;
+            group.appendEntry(leader, 8);
+            long startMillis = group.nowMillis;
+            group.waitUntil(() -> group.findLeader() != leader);
+            assertThat(group.nowMillis - startMillis).as("seed=%d", seed).isLessThan(1_700);
+        }
+    }
+
+    @Test
+    void stoppingLeaderHasASuccessorAtOnce() {
+        SimulatedGroup group = createGroup(1, 3);
+        Member leader = group.waitForLeader();
+        long startMillis = group.nowMillis;
+        group.join(leader.raft.stop());
+        assertThat(group.waitForLeader()).isNotSameAs(leader);
+        assertThat(group.nowMillis - startMillis).isLessThan(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void electsAndCommitsWhenAnFsyncTakesSeconds(int slowCount) {
+        for (int seed = 0; seed < 10; seed++) {
+            SimulatedGroup group = createGroup(seed, 3);
+            group.machines.values().stream().limit(slowCount).forEach(machine -> machine.fsyncMillis = 2_000);
+            String leaderName = group.waitForLeader().name;
+            group.killMember(leaderName, true);
+            group.startMember(leaderName);
+            for (int round = 0; round < 5; round++) {
+                group.commitEntry(8);
+            }
+            assertThat(group.nowMillis).as("seed=%d", seed).isLessThan(120_000);
+        }
+    }
+
+    @Test
+    void returningFollowerDoesNotDeposeTheLeader() {
+        SimulatedGroup group = createGroup(1, 3);
+        Member leader = group.waitForLeader();
+        long term = leader.leaderTerm;
+        String follower = group.findFollowers().getFirst();
+        group.isolateMembers(List.of(follower));
+        group.runFor(10_000);
+        group.blockedLinks.clear();
+        group.runFor(1_000);
+        group.losePower(follower);
+        group.startMember(follower);
+        group.waitUntil(() -> group.isCurrent(follower));
+        group.runFor(1_000);
+        assertThat(leader.leaderTerm).isEqualTo(term);
+    }
+
+    @Test
+    void longestLogIsElectedAlthoughItsTermIsFarBehind() throws IOException {
+        SimulatedGroup group = createGroup(1, 3);
+        RaftLog shorterLog = group.join(group.getMember("b").raft.readLog());
+        group.isolateMembers(List.of("b"));
+        group.commitEntry(8);
+        group.runFor(1_000);
+        List.of("b", "c").forEach(name -> group.killMember(name, false));
+        var machine = group.getMachine("b");
+        new RaftDirectory(machine.disk, SimulatedGroup.DATA_DIRECTORY, machine.runtimeRecord, _ -> "")
+                .writeLog(new RaftLog(20, null, shorterLog.snapshot(), shorterLog.entries()), DirectoryState.CURRENT);
+        group.runFor(2_000);
+        group.blockedLinks.clear();
+        group.startMember("b");
+        assertThat(group.waitForLeader().name).isEqualTo("a");
+    }
+
+    @Test
+    void twoOfFourVotersCommitNothing() {
+        SimulatedGroup group = createGroup(1, 4);
+        Member leader = group.waitForLeader();
+        group.isolateMembers(List.of(leader.name, group.findFollowers().getFirst()));
+        CompletableFuture<?> confirmation = group.confirmLeadership(leader);
+        assertThat(group.succeeds(group.appendEntry(leader, 8))).isFalse();
+        assertThat(confirmation).isCompletedExceptionally();
+    }
+
+    @Test
+    void threeIntactVotersOfFiveSufficeAfterAReboot() {
+        SimulatedGroup group = createGroup(1, 5);
+        group.machines.keySet().forEach(group::losePower);
+        List.of("a", "b", "c").forEach(group::startMember);
+        group.runFor(10_000);
+        assertThat(group.findLeader()).isNull();
+        group.startMember("d");
+        group.commitEntry(8);
+    }
+
+    /** The leader is paused with the acknowledgment of one follower, whose disk is then erased. */
+    @Test
+    void erasedVoterWaitsForTheLeaderThatMayCountItsAcknowledgment() {
+        SimulatedGroup group = createGroup(1, 5);
+        Member leader = group.waitForLeader();
+        String erased = group.findFollowers().getFirst();
+        group.isolateMembers(List.of(leader.name, erased));
+        group.appendEntry(leader, 8);
+        group.runFor(10);
+        group.killMember(erased, false);
+        group.getMachine(erased).disk = new MemoryDisk();
+        group.blockedLinks.clear();
+        group.isolateMembers(List.of(leader.name));
+        group.startMember(erased);
+        group.waitUntil(() -> group.isCurrent(erased));
+        assertThat(group.findLeader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void imageOfAFormerSoleVoterDoesNotElectItself() {
+        SimulatedGroup group = createGroup(1, 1);
+        MemoryDisk image = group.getMachine("a").disk.copyAfterPowerLoss(group.random);
+        addVoters(group, "b", "c");
+        List.of("a", "b", "c").forEach(group::losePower);
+        group.getMachine("a").disk = image;
+        group.startMember("a");
+        group.runFor(10_000);
+        assertThat(group.findLeader()).isNull();
+        List.of("b", "c").forEach(group::startMember);
+        group.commitEntry(8);
+    }
+
+    @Test
+    void voterThatRunsNoMemberIsNotAdded() {
+        SimulatedGroup group = createGroup(1, 1);
+        List<NodeAddress> voters = List.of(group.getMachine("a").address, group.getMachine("b").address);
+        assertThat(group.succeeds(group.waitForLeader().raft.setVoters(voters))).isFalse();
+        group.commitEntry(8);
+    }
+
+    @Test
+    void largeEntriesAreSentOnceToASlowFollowerAndCompacted() throws IOException {
+        SimulatedGroup group = createGroup(1, 3);
+        group.getMachine(group.findFollowers().getFirst()).fsyncMillis = 400;
+        for (int round = 0; round < 3; round++) {
+            group.commitEntry(8 << 20);
+            group.runFor(3_000);
+        }
+        assertThat(group.sentBytes).isLessThan(7 * (8L << 20));
+        assertThat(group.getMachine("a")
+                        .disk
+                        .openForRead(SimulatedGroup.DATA_DIRECTORY.resolve("raft/log"))
+                        .getSize())
+                .isLessThan(16 << 20);
+    }
+
+    @Test
+    void fullDisksDiscardNothing() {
+        SimulatedGroup group = createGroup(1, 3);
+        List<String> names = List.copyOf(group.machines.keySet());
+        for (String name : names) {
+            group.losePower(name);
+            group.startMember(name);
+            group.getMachine(name).disk.setFaultHook((operation, _) -> {
+                if (operation.equals("write")) {
+                    throw new IOException("No space left on device");
+                }
+            });
+        }
+        group.runFor(10_000);
+        assertThat(group.findLeader()).isNull();
+        names.forEach(name -> group.getMember(name).repairDisk());
+        group.commitEntry(8);
+    }
+
+    @Test
+    void failedStateMachineStopsItsMemberAndKeepsTheLog() {
+        SimulatedGroup group = createGroup(1, 3);
+        Member follower = group.getMember(group.findFollowers().getFirst());
+        follower.diverging = true;
+        group.commitEntry(8);
+        group.waitUntil(() -> follower.failure != null);
+        List<String> operations = new ArrayList<>();
+        group.getMachine(follower.name).disk.setFaultHook((operation, _) -> operations.add(operation));
+        for (int round = 0; round < 40; round++) {
+            group.commitEntry(8);
+        }
+        group.runFor(5_000);
+        assertThat(operations).isEmpty();
+        assertThat(follower.failure).hasMessage("diverged");
+    }
+
+    private static SimulatedGroup createGroup(long seed, int voterCount) {
+        SimulatedGroup group =
+                new SimulatedGroup(seed, "abcde".substring(0, voterCount).split(""));
+        group.commitEntry(8);
+        group.runFor(1_000 + 7 * seed);
+        return group;
+    }
+
+    private static void addVoters(SimulatedGroup group, String... names) {
+        List<NodeAddress> voters = new ArrayList<>(group.configuredVoters);
+        for (String name : names) {
+            voters.add(group.getMachine(name).address);
+            group.startMember(name);
+        }
+        group.runFor(200);
+        group.join(group.waitForLeader().raft.setVoters(voters));
+        group.configuredVoters = voters;
+        group.waitUntil(() -> group.machines.keySet().stream().allMatch(group::isCurrent));
+    }
+}

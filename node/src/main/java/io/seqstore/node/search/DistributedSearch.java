@@ -2,13 +2,12 @@ package io.seqstore.node.search;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
@@ -18,8 +17,15 @@ import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
+import io.seqstore.search.execution.SearchState;
+import io.seqstore.search.query.FieldTypes;
+import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.DocumentPositions;
 import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.query.sort.HitOrder;
+import io.seqstore.search.query.sort.SortKey;
+import io.seqstore.search.query.sort.SortValueWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,17 +46,16 @@ import org.jspecify.annotations.Nullable;
 public final class DistributedSearch implements AutoCloseable {
     private static final int EAGER_FETCH_HIT_COUNT = 3;
 
-    /** The views that a node holds for this search. */
-    private record RemoteContext(String nodeName, long contextId) {}
-
     private final Peers peers;
     private final SearchRequest request;
     private final Preference preference;
-    private final List<ShardTarget> targets = new ArrayList<>();
+    private final List<ShardTarget> targets;
+    private final DocumentPositions positions;
     private final long nowMillis = FaultPoints.getWallClockMillis();
     private final Map<RemoteContext, List<ShardTarget>> openContexts = new HashMap<>();
     private final List<ShardFailure> failures = new ArrayList<>();
     private @Nullable Duration scrollKeepAlive;
+    private FieldTypes knownTypes = new FieldTypes();
     private @Nullable Hit lastHit;
     private @Nullable Hit previousLastHit;
     private long scrollTotalHits = -1;
@@ -60,17 +65,12 @@ public final class DistributedSearch implements AutoCloseable {
         this.request = request;
         this.preference = Preference.parse(request.preference(), peers.getLocalNodeName());
         this.scrollKeepAlive = request.scrollKeepAlive();
-        for (IndexMetadata index : request.indices()) {
-            Set<Integer> routedShards = request.routing().stream()
-                    .map(key -> ShardRouting.getShardNumber(key, index.getShardCount()))
-                    .collect(Collectors.toSet());
-            for (ShardId shardId : index.getShardIds()) {
-                if (preference.includesShard(shardId)
-                        && (routedShards.isEmpty() || routedShards.contains(shardId.shardNumber()))) {
-                    targets.add(new ShardTarget(targets.size(), shardId));
-                }
-            }
+        List<ShardId> shards = request.selectShards(preference);
+        if (HitOrder.parse(request.body().get("sort")).usesDocumentOrder()) {
+            shards = shards.stream().sorted(DocumentPositions.SHARD_ORDER).toList();
         }
+        this.targets = ShardTarget.numberShards(shards);
+        this.positions = new DocumentPositions(shards, request.pointInTime() != null);
         if (scrollKeepAlive != null) {
             request.body().put("track_total_hits", true);
         }
@@ -88,9 +88,22 @@ public final class DistributedSearch implements AutoCloseable {
     public SearchResult executePage(SearchTask task) throws IOException, InterruptedException {
         SearchSource source = SearchSource.parse(request.body(), nowMillis);
         validateSource(source);
-        SearchResult result = new SearchResult(source, request.indices(), targets.size(), new QueryResult(source));
+        SearchResult result = new SearchResult(source, request.indices(), positions, new QueryResult(source));
         Page page = new Page(source, result.queryResult, task);
-        if (scrollTotalHits < 0) {
+        SearchRequest.PointInTimeUse pointInTime = request.pointInTime();
+        if (pointInTime != null) {
+            long keepAliveMillis = pointInTime.keepAlive() == null
+                    ? -1
+                    : pointInTime.keepAlive().toMillis();
+            pointInTime
+                    .views()
+                    .groupTargets()
+                    .forEach((context, contextTargets) -> page.addPointInTime(
+                            context.nodeName(),
+                            new NodeRequest.Lender(context.contextId(), keepAliveMillis),
+                            contextTargets));
+            result.pointInTimeId = pointInTime.views().encodeId();
+        } else if (scrollTotalHits < 0) {
             page.addTargets(targets);
         } else {
             // Only a failure that the client has been told of removes a shard, because a refused page is repeated.
@@ -101,7 +114,7 @@ public final class DistributedSearch implements AutoCloseable {
                         .filter(target -> !failedTargets.contains(target))
                         .toList();
                 if (!remainingTargets.isEmpty()) {
-                    page.addContext(context.nodeName, context.contextId, remainingTargets);
+                    page.addContext(context.nodeName(), context.contextId(), remainingTargets);
                 }
             });
         }
@@ -109,14 +122,15 @@ public final class DistributedSearch implements AutoCloseable {
         if (scrollTotalHits > 0 && countDeletedIndices() == request.indices().size()) {
             throw StoreException.ofIndexNotFound(request.indices().getFirst().name());
         }
-        JsonNode resolvedSort =
-                source.order().resolveTypes(request.body().get("sort"), result.queryResult.getFieldErrors());
-        if (resolvedSort != null && scrollTotalHits < 0) {
+        FieldTypes types = result.queryResult.getFieldTypes();
+        knownTypes = types.copyFormats();
+        // The known types only grow, so the repetitions end.
+        if (scrollTotalHits < 0 && types.hasWrongAssumption()) {
             close();
             failures.clear();
-            request.body().set("sort", resolvedSort);
             return executePage(task);
         }
+        result.sortValueWriter = new SortValueWriter(source.order(), types, positions);
         if (failures.isEmpty()) {
             result.queryResult.getFieldErrors().throwFirstError();
         }
@@ -179,11 +193,7 @@ public final class DistributedSearch implements AutoCloseable {
     /** Cancels outstanding work and releases the views on all nodes. */
     @Override
     public void close() {
-        // If a message is lost, its context expires.
-        for (RemoteContext context : openContexts.keySet()) {
-            SearchMessage.RELEASE_CONTEXT.sendMessage(
-                    peers, context.nodeName, new WireWriter(Long.BYTES).writeLong(context.contextId));
-        }
+        openContexts.keySet().forEach(context -> context.sendRelease(peers));
         openContexts.clear();
     }
 
@@ -217,12 +227,25 @@ public final class DistributedSearch implements AutoCloseable {
             ObjectNode body = scrollTotalHits < 0
                     ? request.body()
                     : request.body().deepCopy().put("track_total_hits", false);
+            int lastShardIndex = Integer.MAX_VALUE;
+            // Shards sort by the sequence number alone.
+            for (int index = 0; index < source.searchAfter().size() && !targets.isEmpty(); index++) {
+                SortKey key = source.order().keys().get(index);
+                if (key.isDocumentOrder()) {
+                    DocumentPositions.Position position =
+                            positions.parseValue(key, source.searchAfter().get(index));
+                    ArrayNode searchAfter = body.arrayNode().addAll(JsonFields.toElements(body.get("search_after")));
+                    searchAfter.set(index, position.seqNo());
+                    body = body.objectNode().<ObjectNode>setAll(body).set("search_after", searchAfter);
+                    lastShardIndex = position.shardIndex();
+                }
+            }
             boolean usesOneNode =
                     targets.size() == 1 || peers.getMetadata().getNodes().size() == 1;
             this.query = new QueryRequest(
                     Json.MAPPER.writeValueAsBytes(body),
                     nowMillis,
-                    lastHit,
+                    new SearchState(knownTypes, lastHit, lastShardIndex),
                     scrollKeepAlive != null,
                     remainingTime.plus(Objects.requireNonNullElse(scrollKeepAlive, Duration.ZERO)),
                     source.from() > 0 ? 0 : usesOneNode ? source.size() : EAGER_FETCH_HIT_COUNT);
@@ -264,14 +287,14 @@ public final class DistributedSearch implements AutoCloseable {
                     .forEach((context, hitCount) -> {
                         if (!renderedHits.containsKey(context)) {
                             WireWriter payload = new WireWriter()
-                                    .writeLong(context.contextId)
+                                    .writeLong(context.contextId())
                                     .writeVarLong(task.getRemainingTime().toMillis())
                                     .writeVarInt(skippedCounts
                                             .getOrDefault(context, 0L)
                                             .intValue())
                                     .writeVarInt(hitCount.intValue());
                             pending.sendRequest(
-                                    context.nodeName, context, SearchMessage.FETCH, payload, task.getRemainingTime());
+                                    context.nodeName(), context, SearchMessage.FETCH, payload, task.getRemainingTime());
                         }
                     });
             while (!pending.isEmpty()) {

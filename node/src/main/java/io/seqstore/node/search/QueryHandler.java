@@ -94,9 +94,8 @@ final class QueryHandler {
         try (QueryContext queryContext =
                 new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
             shard.view()
-                    .runGuarded(
-                            () -> new HitRenderer(source.fetchOptions(), source.query(), source.order(), queryContext)
-                                    .renderHits(hits, shard::loadDocuments, consumer));
+                    .runGuarded(() -> new HitRenderer(source.fetchOptions(), source.query(), queryContext)
+                            .renderHits(hits, shard::loadDocuments, consumer));
         } catch (CorruptDataException e) {
             throw e.toUnavailableCopy();
         } catch (IOException e) {
@@ -119,7 +118,7 @@ final class QueryHandler {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            this.phase = new QueryPhase(source, request.after(), task);
+            this.phase = new QueryPhase(source, request.state(), task);
         }
 
         @Override
@@ -134,7 +133,7 @@ final class QueryHandler {
             result.writeTo(response);
             int hitCount = result.getHits().size();
             SearchContext.PendingFetch fetch = new SearchContext.PendingFetch(source, result.getHits());
-            context.isScroll = request.isScroll();
+            context.isRetained = request.isScroll();
             context.setKeepAlive(request.keepAlive());
             // The body's timeout limits only the query phase.
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);

@@ -88,10 +88,10 @@ public final class Scrolls {
         SearchMessage.REPORT_LOST_PAGE.registerHandler(peers, this::handleLostPage);
     }
 
-    static void validateKeepAlive(Duration keepAlive) {
+    static void validateKeepAlive(String parameter, Duration keepAlive) {
         if (keepAlive.isNegative() || keepAlive.compareTo(MAX_KEEP_ALIVE) > 0) {
-            throw StoreException.ofIllegalArgument("[scroll] must be between 0 and [" + MAX_KEEP_ALIVE.toHours()
-                    + "h], but is [" + keepAlive.toSeconds() + "s]");
+            throw StoreException.ofIllegalArgument("[" + parameter + "] must be between 0 and ["
+                    + MAX_KEEP_ALIVE.toHours() + "h], but is [" + keepAlive.toSeconds() + "s]");
         }
     }
 
@@ -124,7 +124,7 @@ public final class Scrolls {
     public CompletableFuture<Page> continueScroll(
             String scrollId, @Nullable Duration keepAlive, boolean totalAsNumber) {
         if (keepAlive != null) {
-            validateKeepAlive(keepAlive);
+            validateKeepAlive("scroll", keepAlive);
         }
         ScrollId id = ScrollId.parse(scrollId);
         long requestId = ThreadLocalRandom.current().nextLong();

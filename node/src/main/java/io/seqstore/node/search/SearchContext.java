@@ -10,27 +10,38 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one search on a data node, from its query phase to its fetch phase or to the end of its scroll. The
+ * The state of one search on a data node, from its query phase to its fetch phase or to the end of its scroll, or a point in time. The
  * registry and each running request hold one reference; the views close with the last. Thread-safe.
  */
 final class SearchContext {
     /** The hits of the last query phase, from which the fetch phase selects. */
     record PendingFetch(SearchSource source, List<Hit> hits) {}
 
-    final Map<Integer, ShardView> viewsByShardIndex = new ConcurrentHashMap<>();
+    final Map<Integer, ShardView> viewsByShardIndex;
 
-    volatile boolean isScroll;
+    /** Whether the context outlives its request. */
+    volatile boolean isRetained;
+
+    volatile boolean isPointInTime;
+
+    /** The point in time that owns the views. This context holds one reference to it. */
+    private final @Nullable SearchContext lender;
+
+    private volatile Duration keepAlive = Duration.ZERO;
     private volatile long expiryNanos;
     private SearchTask task;
     private @Nullable PendingFetch pendingFetch;
     private int referenceCount = 2;
 
-    SearchContext(SearchTask task) {
+    SearchContext(SearchTask task, @Nullable SearchContext lender) {
+        this.lender = lender;
+        this.viewsByShardIndex = lender == null ? new ConcurrentHashMap<>() : lender.viewsByShardIndex;
         this.task = task;
         setKeepAlive(task.getRemainingTime().plusMinutes(1));
     }
 
     void setKeepAlive(Duration keepAlive) {
+        this.keepAlive = keepAlive;
         expiryNanos = System.nanoTime() + keepAlive.toNanos();
     }
 
@@ -46,6 +57,27 @@ final class SearchContext {
         referenceCount++;
         task.close();
         task = nextTask;
+        return true;
+    }
+
+    /** Returns whether this is a point in time that holds the indices of {@code targets}, which a client has named. */
+    boolean isPointInTimeOf(List<ShardTarget> targets) {
+        return isPointInTime
+                && !targets.isEmpty()
+                && targets.stream().allMatch(target -> {
+                    ShardView view = viewsByShardIndex.get(target.shardIndex());
+                    return view != null
+                            && view.index().indexId() == target.shardId().indexId();
+                });
+    }
+
+    /** Adds a reference for a search that reads the views, and renews the keep-alive. Returns false if the context is closed. */
+    synchronized boolean tryLendViews(long keepAliveMillis) {
+        if (referenceCount == 0) {
+            return false;
+        }
+        referenceCount++;
+        setKeepAlive(keepAliveMillis < 0 ? keepAlive : Duration.ofMillis(keepAliveMillis));
         return true;
     }
 
@@ -73,7 +105,11 @@ final class SearchContext {
     synchronized void releaseReference() {
         if (--referenceCount == 0) {
             task.close();
-            viewsByShardIndex.values().forEach(ShardView::close);
+            if (lender != null) {
+                lender.releaseReference();
+            } else {
+                viewsByShardIndex.values().forEach(ShardView::close);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@ package io.seqstore.node.search;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -33,14 +34,44 @@ final class SearchContexts {
     }
 
     /** The caller must release its reference. */
-    SearchContext createContext(long contextId, SearchTask task) {
+    SearchContext createContext(NodeRequest request, SearchTask task) {
         if (contexts.size() >= maxContextCount) {
             throw StoreException.ofOverload(
                     "this node has [" + maxContextCount + "] open searches and scrolls, which is its limit");
         }
-        SearchContext context = new SearchContext(task);
-        contexts.put(contextId, context);
+        NodeRequest.Lender lender = request.lender();
+        SearchContext context = new SearchContext(task, lender == null ? null : borrowViews(lender, request.targets()));
+        contexts.put(request.contextId(), context);
         return context;
+    }
+
+    private SearchContext borrowViews(NodeRequest.Lender lender, List<ShardTarget> targets) {
+        SearchContext context = contexts.get(lender.contextId());
+        if (context == null || !context.isPointInTimeOf(targets) || !context.tryLendViews(lender.keepAliveMillis())) {
+            throw createMissingError(lender.contextId());
+        }
+        return context;
+    }
+
+    /** Throws status 429 if {@code maxCount} points in time are open. */
+    synchronized void retainAsPointInTime(SearchContext context, Duration keepAlive, int maxCount) {
+        if (contexts.values().stream().filter(other -> other.isPointInTime).count() >= maxCount) {
+            throw StoreException.ofOverload("this node has [" + maxCount
+                    + "] open points in time, the limit of [search.max_open_scroll_context]");
+        }
+        context.isPointInTime = true;
+        context.isRetained = true;
+        context.setKeepAlive(keepAlive);
+    }
+
+    /** Returns the number of {@code targets} if the context held them, or else 0. */
+    int removePointInTime(long contextId, List<ShardTarget> targets) {
+        SearchContext context = contexts.get(contextId);
+        if (context == null || !context.isPointInTimeOf(targets)) {
+            return 0;
+        }
+        removeContext(contextId);
+        return targets.size();
     }
 
     /** The caller must release its reference. */

@@ -19,7 +19,9 @@ enum SearchMessage {
     CONTINUE_SCROLL,
     CLEAR_SCROLL,
     LIST_SCROLL_INDICES,
-    REPORT_LOST_PAGE;
+    REPORT_LOST_PAGE,
+    OPEN_POINT_IN_TIME,
+    CLOSE_POINT_IN_TIME;
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 

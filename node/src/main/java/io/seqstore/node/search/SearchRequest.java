@@ -1,9 +1,15 @@
 package io.seqstore.node.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.read.Preference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param routing if not empty, only the shards of these routing values are searched
  * @param allowPartialResults null allows partial results only when the body's {@code timeout} expires
  * @param scrollKeepAlive not null to open a scroll
+ * @param pointInTime not null to read its views instead of recent ones
  */
 public record SearchRequest(
         List<IndexMetadata> indices,
@@ -19,4 +26,42 @@ public record SearchRequest(
         @Nullable String preference,
         List<String> routing,
         @Nullable Boolean allowPartialResults,
-        @Nullable Duration scrollKeepAlive) {}
+        @Nullable Duration scrollKeepAlive,
+        @Nullable PointInTimeUse pointInTime) {
+    public SearchRequest(
+            List<IndexMetadata> indices,
+            ObjectNode body,
+            @Nullable String preference,
+            List<String> routing,
+            @Nullable Boolean allowPartialResults,
+            @Nullable Duration scrollKeepAlive) {
+        this(indices, body, preference, routing, allowPartialResults, scrollKeepAlive, null);
+    }
+
+    /** @param keepAlive null keeps the previous value */
+    public record PointInTimeUse(
+            PointInTime views, @Nullable Duration keepAlive) {
+        public PointInTimeUse {
+            if (keepAlive != null) {
+                Scrolls.validateKeepAlive("keep_alive", keepAlive);
+            }
+        }
+    }
+
+    List<ShardId> selectShards(Preference parsedPreference) {
+        if (pointInTime != null) {
+            return pointInTime.views.shards();
+        }
+        List<ShardId> shards = new ArrayList<>();
+        for (IndexMetadata index : indices) {
+            Set<Integer> routedShards = routing.stream()
+                    .map(key -> ShardRouting.getShardNumber(key, index.getShardCount()))
+                    .collect(Collectors.toSet());
+            index.getShardIds().stream()
+                    .filter(shardId -> parsedPreference.includesShard(shardId)
+                            && (routedShards.isEmpty() || routedShards.contains(shardId.shardNumber())))
+                    .forEach(shards::add);
+        }
+        return shards;
+    }
+}

@@ -1,5 +1,7 @@
 package io.seqstore.node.search;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.seqstore.common.Json;
@@ -8,7 +10,8 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.search.aggregation.RenderContext;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
-import io.seqstore.search.fetch.RawJson;
+import io.seqstore.search.query.sort.DocumentPositions;
+import io.seqstore.search.query.sort.SortValueWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -21,19 +24,26 @@ import org.jspecify.annotations.Nullable;
 public final class SearchResult {
     private final SearchSource source;
     private final List<IndexMetadata> indices;
-    private final int shardCount;
+    private final DocumentPositions positions;
     private final long startNanos = System.nanoTime();
     final QueryResult queryResult;
     List<ShardFailure> failures = List.of();
     List<BytesRef> renderedHits = List.of();
 
     @Nullable
+    SortValueWriter sortValueWriter;
+
+    @Nullable
     String scrollId;
 
-    SearchResult(SearchSource source, List<IndexMetadata> indices, int shardCount, QueryResult queryResult) {
+    @Nullable
+    String pointInTimeId;
+
+    SearchResult(
+            SearchSource source, List<IndexMetadata> indices, DocumentPositions positions, QueryResult queryResult) {
         this.source = source;
         this.indices = indices;
-        this.shardCount = shardCount;
+        this.positions = positions;
         this.queryResult = queryResult;
     }
 
@@ -41,7 +51,7 @@ public final class SearchResult {
         return queryResult.getTotalHits();
     }
 
-    /** Returns each hit as a JSON object. */
+    /** Returns each hit as a JSON object, without its sort values. */
     public List<BytesRef> getRenderedHits() {
         return renderedHits;
     }
@@ -51,9 +61,16 @@ public final class SearchResult {
         if (scrollId != null) {
             generator.writeStringField("_scroll_id", scrollId);
         }
+        if (pointInTimeId != null) {
+            generator.writeStringField("pit_id", pointInTimeId);
+        }
         generator.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         generator.writeBooleanField("timed_out", failures.stream().anyMatch(ShardFailure::isTimeout));
         renderShards(generator);
+        List<String> warnings = queryResult.getFieldTypes().listWarnings();
+        if (!warnings.isEmpty()) {
+            generator.writeObjectField("warnings", warnings);
+        }
         generator.writeObjectFieldStart("hits");
         long total = Math.min(getTotalHits(), source.totalHitsLimit());
         if (totalAsNumber) {
@@ -72,20 +89,24 @@ public final class SearchResult {
             generator.writeNumber(queryResult.getMaxScore());
         }
         generator.writeArrayFieldStart("hits");
-        for (BytesRef hit : renderedHits) {
-            RawJson.writeValue(generator, hit);
+        for (int index = 0; index < renderedHits.size(); index++) {
+            requireNonNull(sortValueWriter)
+                    .writeHit(queryResult.getHits().get(source.from() + index), renderedHits.get(index), generator);
         }
         generator.writeEndArray();
         generator.writeEndObject();
         if (!source.aggregations().isEmpty()) {
             generator.writeObjectFieldStart("aggregations");
-            queryResult.getAggregations().renderFields(new RenderContext(generator, typedKeys));
+            queryResult
+                    .getAggregations()
+                    .renderFields(new RenderContext(generator, typedKeys, queryResult.getFieldTypes(), positions));
             generator.writeEndObject();
         }
     }
 
     /** Writes the field {@code _shards}. */
     public void renderShards(JsonGenerator generator) throws IOException {
+        int shardCount = positions.shards().size();
         generator.writeObjectFieldStart("_shards");
         generator.writeNumberField("total", shardCount);
         generator.writeNumberField("successful", shardCount - failures.size());

@@ -55,6 +55,7 @@ public final class SearchService implements AutoCloseable {
     private final Refresher refresher;
     private final FieldTypeService fieldTypes;
     private final Scrolls scrolls;
+    private final PointsInTime pointsInTime;
 
     public SearchService(Settings settings, Peers peers, LocalCopies copies, IndexingService indexing) {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
@@ -73,7 +74,7 @@ public final class SearchService implements AutoCloseable {
                     throw StoreException.ofUnavailableShard("node [" + peers.getLocalNodeName() + "] is stopping");
                 });
         contexts = new SearchContexts(
-                MAX_CONCURRENT_SEARCH_COUNT + maxScrollCount,
+                MAX_CONCURRENT_SEARCH_COUNT + 2 * maxScrollCount,
                 new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
         scrolls = new Scrolls(peers, this::createTask, maxScrollCount);
         LocalViews views = new LocalViews(peers::getMetadata, copies, indexing);
@@ -90,6 +91,7 @@ public final class SearchService implements AutoCloseable {
             }
         });
         ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, contexts, searchThreads);
+        pointsInTime = new PointsInTime(peers, runner, maxScrollCount);
         QueryHandler queryHandler = new QueryHandler(runner);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
         SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
@@ -174,9 +176,13 @@ public final class SearchService implements AutoCloseable {
     /** Returns a search whose pages the caller requests itself. It must be closed. */
     public DistributedSearch openSearch(SearchRequest request) {
         if (request.scrollKeepAlive() != null) {
-            Scrolls.validateKeepAlive(request.scrollKeepAlive());
+            Scrolls.validateKeepAlive("scroll", request.scrollKeepAlive());
         }
         return new DistributedSearch(peers, request);
+    }
+
+    public PointsInTime getPointsInTime() {
+        return pointsInTime;
     }
 
     public Scrolls getScrolls() {

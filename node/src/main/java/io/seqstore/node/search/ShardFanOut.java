@@ -80,7 +80,15 @@ abstract class ShardFanOut {
 
     /** Reads the views of an existing context. No other copy can replace those. */
     final void addContext(String nodeName, long contextId, List<ShardTarget> targets) {
-        sendRequest(nodeName, new NodeRequest(contextId, true, targets, timeout, Duration.ZERO));
+        sendRequest(nodeName, new NodeRequest(contextId, true, targets, timeout, Duration.ZERO, null));
+    }
+
+    /** Reads the views of a point in time through a new context, so that its searches can run concurrently. */
+    final void addPointInTime(String nodeName, NodeRequest.Lender lender, List<ShardTarget> targets) {
+        sendRequest(
+                nodeName,
+                new NodeRequest(
+                        ThreadLocalRandom.current().nextLong(), false, targets, timeout, Duration.ZERO, lender));
     }
 
     /** Blocks until every shard has succeeded or finally failed. */
@@ -117,7 +125,8 @@ abstract class ShardFanOut {
                         false,
                         targets,
                         timeout.minus(getElapsedTime()),
-                        destination.viewTimeout)));
+                        destination.viewTimeout,
+                        null)));
     }
 
     /** Assigns the shard or gives it up. Returns false if it has to wait. */
@@ -201,7 +210,7 @@ abstract class ShardFanOut {
         // A data node can learn of an index deletion first. The retries end when this node has learned of it too.
         boolean isRetryable =
                 failure.error().getStatus() >= 500 || failure.error().getType().equals("index_not_found_exception");
-        if (!isRetryable || failure.isTimeout() || exchange.request().reusesViews()) {
+        if (!isRetryable || failure.isTimeout() || exchange.request().readsOpenViews()) {
             recordFinalFailure(failure);
             return;
         }

@@ -28,7 +28,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
     interface ShardOperation {
         void processShard(int shardIndex, ShardView shard) throws IOException;
 
-        /** Appends the result. The context is removed afterwards unless it is a scroll or has a pending fetch. */
+        /** Appends the result. The context is removed afterwards unless it is retained or has a pending fetch. */
         CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context);
     }
 
@@ -42,7 +42,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
         SearchTask task = contexts.createTask(request.timeout());
         SearchContext context = request.reusesViews()
                 ? contexts.acquireContext(request.contextId(), task)
-                : contexts.createContext(request.contextId(), task);
+                : contexts.createContext(request, task);
         respondAndRelease(
                 message,
                 request.contextId(),
@@ -66,7 +66,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
             if (failure != null) {
                 logIfUnexpected(StoreException.from(failure));
             }
-            if (!context.hasPendingFetch() && !context.isScroll) {
+            if (!context.hasPendingFetch() && !context.isRetained) {
                 contexts.removeContext(contextId);
             }
             context.releaseReference();
@@ -75,7 +75,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
 
     private CompletableFuture<Optional<ShardFailure>> runShard(
             NodeRequest request, ShardTarget target, SearchContext context, ShardOperation operation) {
-        CompletableFuture<Long> seqNo = request.reusesViews()
+        CompletableFuture<Long> seqNo = request.readsOpenViews()
                 ? CompletableFuture.completedFuture(-1L)
                 : renewer.awaitRecentView(target.shardId());
         Duration viewTimeout = Collections.min(List.of(request.viewTimeout(), request.timeout()));

@@ -48,6 +48,7 @@ public final class SearchEndpoints {
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .handleBlocking(endpoints::refreshIndices);
         new MultiSearchEndpoint(service, catalog).register(router);
+        new PointInTimeEndpoints(service, catalog).register(router);
         new ScrollEndpoints(service, service.getScrolls()).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);
         new DeleteByQueryEndpoint(service, catalog, writeService).register(router);

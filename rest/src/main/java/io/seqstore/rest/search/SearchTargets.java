@@ -1,23 +1,32 @@
 package io.seqstore.rest.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.RestoreBlock;
+import io.seqstore.node.search.PointInTime;
 import io.seqstore.node.search.SearchRequest;
 import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.RestRequest;
+import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.HitOrder;
+import io.seqstore.search.query.sort.SortKey;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the indices and copies that a request names. {@code parameters} are its query parameters or a multi-search header. */
@@ -52,6 +61,18 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
     SearchResult executeSearch(
             SearchService service, ObjectNode body, @Nullable Duration scrollKeepAlive, SearchTask task)
             throws IOException, InterruptedException {
+        if (body.has("pit")) {
+            if (scrollKeepAlive != null
+                    || Stream.of("index", "routing", "preference")
+                            .map(parameters)
+                            .anyMatch(Objects::nonNull)) {
+                throw new StoreException(
+                        400,
+                        "action_request_validation_exception",
+                        "[pit] cannot be used with indices, [routing], [preference] or [scroll]");
+            }
+            return service.executeSearch(() -> createPointInTimeRequest(body.deepCopy()), task);
+        }
         if (scrollKeepAlive == null) {
             CompletableFuture<List<IndexMetadata>> confirmed = resolveConfirmedIndices();
             List<IndexMetadata> assumed = confirmed.isDone() ? confirmed.join() : resolveLocalIndices();
@@ -62,6 +83,50 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
             }
         }
         return service.executeSearch(() -> createRequest(resolveIndices(), body, scrollKeepAlive), task);
+    }
+
+    private SearchRequest createPointInTimeRequest(ObjectNode body) {
+        JsonFields fields = JsonFields.ofSupportedKeys("pit", body.remove("pit"), "id", "keep_alive");
+        PointInTime pointInTime = PointInTime.parseId(fields.requireString("id"));
+        List<IndexMetadata> indices = authorizePointInTime(pointInTime);
+        if (indices.size()
+                < pointInTime.shards().stream().map(ShardId::indexId).distinct().count()) {
+            throw new StoreException(
+                    404, "search_context_missing_exception", "an index of the point in time has been deleted");
+        }
+        addTiebreaker(body);
+        SearchRequest search = createRequest(indices, body, null);
+        Duration keepAlive = fields.getNode("keep_alive") == null
+                ? null
+                : fields.getParsed("keep_alive", Duration.ZERO, Quantities::parseDuration);
+        return new SearchRequest(
+                indices,
+                search.body(),
+                null,
+                List.of(),
+                search.allowPartialResults(),
+                null,
+                new SearchRequest.PointInTimeUse(pointInTime, keepAlive));
+    }
+
+    /** As in Elasticsearch, a sort in a point in time ends with {@code _shard_doc}, unless {@code search_after} lacks its value. */
+    private static void addTiebreaker(ObjectNode body) {
+        List<JsonNode> definitions = JsonFields.toElements(body.get("sort"));
+        List<SortKey> keys = HitOrder.parse(body.get("sort")).keys();
+        JsonNode searchAfter = body.path("search_after");
+        if (!definitions.isEmpty()
+                && !keys.getLast().name().equals(SortKey.SHARD_DOCUMENT)
+                && (searchAfter.isEmpty() || searchAfter.size() > keys.size())) {
+            body.putArray("sort").addAll(definitions).add(SortKey.SHARD_DOCUMENT);
+        }
+    }
+
+    /** Returns the indices of {@code pointInTime} that still exist. Throws status 403 unless the user may read them. */
+    List<IndexMetadata> authorizePointInTime(PointInTime pointInTime) {
+        List<IndexMetadata> indices =
+                pointInTime.resolveIndices(catalog.getMetadataAccess().getMetadata());
+        indices.forEach(index -> IndexResolver.checkAuthorization(request::isIndexAllowed, index.name()));
+        return indices;
     }
 
     private List<IndexMetadata> resolveLocalIndices() {

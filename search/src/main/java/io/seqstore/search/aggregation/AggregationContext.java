@@ -11,8 +11,6 @@ final class AggregationContext {
     final int shardIndex;
     final Function<long[], List<StoredDocument>> documentLoader;
     private final QueryContext shard;
-    /** Set while a histogram builds the bucket that fills its gaps, in which a terms aggregation lists no terms. */
-    boolean isBuildingGapBucket;
 
     AggregationContext(QueryContext shard, int shardIndex, Function<long[], List<StoredDocument>> documentLoader) {
         this.shardIndex = shardIndex;

@@ -3,6 +3,7 @@ package io.seqstore.search.aggregation;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.util.List;
@@ -16,6 +17,11 @@ interface AggregationResult {
 
     /** Returns the prefix that {@code typed_keys} adds. */
     String getTypeName();
+
+    /** As {@link #getTypeName()}, for a result whose prefix depends on the type of its field. */
+    default String getTypeName(FieldTypes types) {
+        return getTypeName();
+    }
 
     /** Writes the fields of the result's JSON object. */
     void renderFields(RenderContext context) throws IOException;

@@ -34,7 +34,9 @@ public final class AggregationResults {
         for (int index = 0; index < results.length; index++) {
             Aggregations.Entry entry = aggregations.entries.get(index);
             context.generator.writeObjectFieldStart(
-                    context.typedKeys ? results[index].getTypeName() + "#" + entry.name() : entry.name());
+                    context.typedKeys
+                            ? results[index].getTypeName(context.fieldTypes) + "#" + entry.name()
+                            : entry.name());
             if (entry.meta() != null) {
                 context.generator.writeObjectField("meta", entry.meta());
             }

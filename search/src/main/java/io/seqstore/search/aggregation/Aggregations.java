@@ -81,7 +81,7 @@ public final class Aggregations {
                 StatsAggregation.parse(type, fields);
             case "top_hits" -> TopHitsAggregation.parse(fields);
             case "cardinality" -> new CardinalityAggregation(fields);
-            case "percentiles" -> new PercentilesAggregation(fields);
+            case "percentiles", "percentile_ranks" -> new PercentilesAggregation(type, fields);
             default -> throw JsonFields.createError("aggregation type [" + type + "] is not supported");
         };
         if (!children.isEmpty()) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * from 0; at the top level that number is the bucket, so no hash lookup is needed.
  */
 abstract class BucketAggregator implements Aggregator {
-    /** A key, and a bucket, that never receives a document. */
-    static final int EMPTY_BUCKET = Integer.MAX_VALUE;
+    /** A bucket that never receives a document. */
+    private static final int EMPTY_BUCKET = Integer.MAX_VALUE;
 
     /** In the input of {@link #addDocuments}, a value that belongs to no bucket. */
     static final int NO_KEY = -1;

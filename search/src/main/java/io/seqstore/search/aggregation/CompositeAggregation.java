@@ -122,7 +122,7 @@ record CompositeAggregation(
         private void renderKey(String name, List<@Nullable TypedValue> key, RenderContext context) throws IOException {
             context.generator.writeObjectFieldStart(name);
             for (int index = 0; index < key.size(); index++) {
-                sources.get(index).renderValue(key.get(index), context.generator);
+                sources.get(index).renderValue(key.get(index), context);
             }
             context.generator.writeEndObject();
         }

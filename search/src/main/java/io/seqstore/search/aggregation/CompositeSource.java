@@ -66,7 +66,8 @@ record CompositeSource(
         return TypedValue.compareOptional(left, right, descending, missingFirst);
     }
 
-    void renderValue(@Nullable TypedValue value, JsonGenerator generator) throws IOException {
+    void renderValue(@Nullable TypedValue value, RenderContext context) throws IOException {
+        JsonGenerator generator = context.generator;
         generator.writeFieldName(name);
         if (value == null) {
             generator.writeNull();
@@ -75,11 +76,14 @@ record CompositeSource(
         } else if (options.pattern() != null) {
             generator.writeString(createFormat(value.type()).formatValue(value));
         } else {
-            ValueFormat.writeRawValue(value, generator);
+            ValueType type = scale != null
+                    ? value.type()
+                    : options.resolveFormat(context.fieldTypes).getType();
+            ValueFormat.writeRawValue(value.castIfExact(type == ValueType.FLOAT ? ValueType.DOUBLE : type), generator);
         }
     }
 
-    /** Reverses {@link #renderValue}, also for a value from a shard in which the field has another type. */
+    /** Reverses {@link #renderValue}, also for a value from an index in which the field has another type. */
     @Nullable
     TypedValue parseValue(JsonNode value, ValueSource values) {
         if (value.isNull()) {
@@ -87,13 +91,16 @@ record CompositeSource(
         }
         ValueType type =
                 scale != null ? scale.getKeyType() : values.getType() == ValueType.IP ? ValueType.IP : ValueType.STRING;
-        if (!value.isTextual() && options.pattern() == null) {
-            type = value.isBoolean() ? ValueType.BOOLEAN : value.isIntegralNumber() ? ValueType.LONG : ValueType.DOUBLE;
+        if (value.isNumber() && options.pattern() == null) {
+            return TypedValue.ofJsonNumber(value);
+        }
+        if (value.isBoolean() && options.pattern() == null) {
+            type = ValueType.BOOLEAN;
         }
         return createFormat(type).parseValue(JsonFields.requireScalar(name, value), values.getNowMillis());
     }
 
     private ValueFormat createFormat(ValueType type) {
-        return options.createFormat(new FieldFormat(type, null));
+        return options.createFormat(FieldFormat.ofType(type));
     }
 }

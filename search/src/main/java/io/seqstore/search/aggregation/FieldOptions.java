@@ -1,13 +1,18 @@
 package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
 import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.TermPatterns;
+import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.time.ZoneId;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that all aggregations over a field share. */
@@ -37,23 +42,65 @@ record FieldOptions(
         return new ValueFormat(fieldFormat, pattern, zone);
     }
 
-    /** Resolves a field of any type. */
+    /** Resolves a field of any type. Nanoseconds become milliseconds, the precision of bucket keys. */
     ValueSource resolveValues(AggregationContext context) {
-        ValueType unmappedType = missing == null || !missing.isNumber()
-                ? ValueType.STRING
-                : missing.isIntegralNumber() ? ValueType.LONG : ValueType.DOUBLE;
+        ValueSource source = ValueSource.resolve(context.getShard(), field, getTypeOfMissing());
         return applyMissing(
-                ValueSource.resolve(context.getShard(), field, unmappedType).truncateNanoseconds());
+                source,
+                source.getType() == ValueType.DATE_NANOS ? ValueType.DATE : source.getType(),
+                context.getShard());
     }
 
     ValueSource resolveNumbers(AggregationContext context, ValueType unmappedType) {
-        return applyMissing(ValueSource.resolveNumeric(context.getShard(), field, unmappedType, aggregationType));
+        ValueSource source = ValueSource.resolveNumeric(context.getShard(), field, unmappedType, aggregationType);
+        return applyMissing(source, source.getType(), context.getShard());
     }
 
-    private ValueSource applyMissing(ValueSource values) {
+    /** Returns the format of the merged result of {@link #resolveValues}. */
+    ValueFormat resolveFormat(FieldTypes types) {
+        FieldFormat format =
+                Objects.requireNonNullElse(types.findFormat(field), FieldFormat.ofType(getTypeOfMissing()));
+        return createFormat(format.withType(
+                format.type() == ValueType.DATE_NANOS ? ValueType.DATE : widenForMissing(format.type())));
+    }
+
+    /** Returns the format of the merged result of {@link #resolveNumbers}. */
+    ValueFormat resolveFormat(FieldTypes types, ValueType unmappedType) {
+        return createFormat(Objects.requireNonNullElse(types.findFormat(field), FieldFormat.ofType(unmappedType)));
+    }
+
+    private ValueType getTypeOfMissing() {
+        return missing == null || !missing.isNumber()
+                ? ValueType.STRING
+                : TypedValue.ofJsonNumber(missing).type();
+    }
+
+    private ValueType widenForMissing(ValueType type) {
+        return type.isInteger() && missing != null && missing.asDouble() % 1 != 0 ? ValueType.DOUBLE : type;
+    }
+
+    /** A shard without the field gives {@code missing} the type that the field has on the others. */
+    private ValueSource applyMissing(ValueSource values, ValueType type, QueryContext shard) {
         values.checkFormat(pattern);
-        ValueSource source = missing != null && missing.asDouble() % 1 != 0 ? values.widenIntegers() : values;
-        ValueFormat format = source.getType().isFloatingPoint() ? ValueFormat.RAW : createFormat(source.getFormat());
-        return missing == null ? source : source.withMissing(format.parseValue(missing, source.getNowMillis()));
+        ValueSource source = values.withType(widenForMissing(type));
+        if (missing == null) {
+            return source;
+        }
+        if (source.isMapped()) {
+            return source.withMissing(parseMissing(missing, source));
+        }
+        Runnable assumption = () -> shard.getFieldTypes().assumeFormat(field, values.getFormat());
+        try {
+            return source.withMissing(parseMissing(missing, source)).withAssumption(assumption);
+        } catch (StoreException error) {
+            assumption.run();
+            shard.getFieldErrors().recordError("[missing] of " + field, error);
+            return source;
+        }
+    }
+
+    private TypedValue parseMissing(JsonNode value, ValueSource source) {
+        return (source.getType().isFloatingPoint() ? ValueFormat.RAW : createFormat(source.getFormat()))
+                .parseValue(value, source.getNowMillis());
     }
 }

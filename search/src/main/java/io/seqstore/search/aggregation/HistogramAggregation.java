@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.TypedValue;
@@ -60,33 +59,22 @@ final class HistogramAggregation implements Aggregation {
 
     @Override
     public AggregationResult createResult() {
-        return new Result(null, Bucket.createEmpty(children));
-    }
-
-    @Override
-    public long estimateResultBytes() {
-        return children.estimateBucketBytes();
+        return new Result();
     }
 
     final class Result extends KeyedResult {
-        /** Fills gaps. It comes from the shards because its sub-aggregations carry the types of their fields. */
-        private final Bucket emptyBucket;
-
-        Result(@Nullable FieldFormat fieldFormat, Bucket emptyBucket) {
-            super(HistogramAggregation.this.options, fieldFormat, children);
-            this.emptyBucket = emptyBucket;
+        Result() {
+            super(children);
         }
 
         @Override
-        void writeState(WireWriter writer) {
+        public void writeTo(WireWriter writer) {
             writeBuckets(buckets.entrySet(), writer);
-            emptyBucket.writeTo(writer);
         }
 
         @Override
-        void mergeState(WireReader reader, SearchTask task) {
+        public void mergeFrom(WireReader reader, SearchTask task) {
             mergeBuckets(reader, task);
-            emptyBucket.mergeFrom(reader, task);
         }
 
         @Override
@@ -96,7 +84,7 @@ final class HistogramAggregation implements Aggregation {
 
         @Override
         public void renderFields(RenderContext context) throws IOException {
-            ValueFormat format = getFormat(scale.getKeyType());
+            ValueFormat format = options.resolveFormat(context.fieldTypes, scale.getKeyType());
             List<Map.Entry<TypedValue, Bucket>> entries =
                     new ArrayList<>((minDocumentCount == 0 ? addEmptyBuckets(format) : buckets).entrySet());
             entries.removeIf(entry -> entry.getValue().documentCount < minDocumentCount);
@@ -136,6 +124,7 @@ final class HistogramAggregation implements Aggregation {
             }
             firstKey = Double.isNaN(minimum) ? firstKey : Math.min(firstKey, scale.getExtendedKey(minimum));
             lastKey = Double.isNaN(maximum) ? lastKey : Math.max(lastKey, scale.getExtendedKey(maximum));
+            Bucket emptyBucket = Bucket.createEmpty(children);
             Map<TypedValue, Bucket> allBuckets = new TreeMap<>(buckets);
 
             for (long key = firstKey; key <= lastKey; key = scale.getNextKey(key)) {

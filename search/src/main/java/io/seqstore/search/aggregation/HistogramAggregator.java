@@ -47,8 +47,10 @@ final class HistogramAggregator extends BucketAggregator {
         this.column = new Column(source);
         this.dictionary = new KeyDictionary(context, aggregation.scale.getKeyType());
         ValueFormat format = aggregation.options.createFormat(source.getFormat());
-        this.hardMinimum = format.parseBound(aggregation.hardBounds.minimum(), aggregation.nowMillis, Double.NaN);
-        this.hardMaximum = format.parseBound(aggregation.hardBounds.maximum(), aggregation.nowMillis, Double.NaN);
+        this.hardMinimum = format.parseBound(
+                source.isMapped() ? aggregation.hardBounds.minimum() : null, aggregation.nowMillis, Double.NaN);
+        this.hardMaximum = format.parseBound(
+                source.isMapped() ? aggregation.hardBounds.maximum() : null, aggregation.nowMillis, Double.NaN);
     }
 
     @Override
@@ -184,11 +186,7 @@ final class HistogramAggregator extends BucketAggregator {
 
     @Override
     public AggregationResult buildResult(int parentBucket) throws IOException {
-        boolean wasBuildingGapBucket = context.isBuildingGapBucket;
-        context.isBuildingGapBucket = true;
-        HistogramAggregation.Result result =
-                aggregation.new Result(source.getResultFormat(), buildBucket(parentBucket, EMPTY_BUCKET));
-        context.isBuildingGapBucket = wasBuildingGapBucket;
+        HistogramAggregation.Result result = aggregation.new Result();
         for (int key : getKeys(parentBucket)) {
             result.buckets.put(dictionary.getValue(key), buildBucket(parentBucket, key));
         }

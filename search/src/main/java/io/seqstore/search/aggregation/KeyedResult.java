@@ -2,22 +2,20 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.TypedValue;
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** A result whose buckets are identified by values. */
-abstract class KeyedResult extends FormattedResult {
+abstract class KeyedResult implements AggregationResult {
     final NavigableMap<TypedValue, Bucket> buckets = new TreeMap<>();
     private final Aggregations children;
 
-    KeyedResult(FieldOptions options, @Nullable FieldFormat fieldFormat, Aggregations children) {
-        super(options, fieldFormat);
+    KeyedResult(Aggregations children) {
+
         this.children = children;
     }
 

@@ -16,7 +16,7 @@ final class NumberedBuckets {
         this.children = children;
     }
 
-    /** Includes the empty buckets, whose sub-aggregations carry the types of their fields. */
+    /** Includes the empty buckets, in which a {@code terms} aggregation can list keys without documents. */
     static NumberedBuckets build(Aggregations children, BucketAggregator aggregator, int parentBucket, int bucketCount)
             throws IOException {
         NumberedBuckets result = new NumberedBuckets(children);

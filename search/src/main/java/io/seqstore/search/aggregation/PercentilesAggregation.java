@@ -1,190 +1,135 @@
 package io.seqstore.search.aggregation;
 
-import com.carrotsearch.hppc.DoubleArrayList;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.tdunning.math.stats.MergingDigest;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** The {@code percentiles} aggregation: exact, with linear interpolation, for few values, and a t-digest for more. */
+/** The {@code percentiles} aggregation and its inverse, {@code percentile_ranks}. */
 final class PercentilesAggregation implements Aggregation {
-    private static final int MAX_EXACT_VALUE_COUNT = 2000;
-    private static final double DEFAULT_COMPRESSION = 200;
-    private static final double MAX_COMPRESSION = 1000;
+    private static final int DEFAULT_BIN_COUNT = 2000;
+    private static final int MAX_BIN_COUNT = 10_000;
+    private static final int BINS_PER_COMPRESSION = 10;
 
     private final FieldOptions options;
+    private final boolean computesRanks;
     private final boolean keyed;
-    private final double[] percents;
-    private final double compression;
 
-    PercentilesAggregation(JsonFields fields) {
-        options = FieldOptions.parse("percentiles", fields);
+    /** The percents, or the values to rank. */
+    private final double[] arguments;
+
+    private final int binCount;
+
+    PercentilesAggregation(String type, JsonFields fields) {
+        options = FieldOptions.parse(type, fields);
+        computesRanks = type.equals("percentile_ranks");
         keyed = fields.getBoolean("keyed", true);
-        percents = fields.getNode("percents") == null
+        String key = computesRanks ? "values" : "percents";
+        arguments = fields.getNode(key) == null && !computesRanks
                 ? new double[] {1, 5, 25, 50, 75, 95, 99}
-                : fields.getStrings("percents").stream()
-                        .mapToDouble(PercentilesAggregation::parsePercent)
+                : fields.getStrings(key).stream()
+                        .mapToDouble(this::parseArgument)
                         .sorted()
                         .distinct()
                         .toArray();
-        if (percents.length == 0) {
-            throw StoreException.ofIllegalArgument("[percents] must not be empty");
+        if (arguments.length == 0) {
+            throw StoreException.ofIllegalArgument("[" + key + "] must not be empty");
         }
         JsonFields digest = new JsonFields(
                 "tdigest", Objects.requireNonNullElse(fields.getNode("tdigest"), Json.MAPPER.createObjectNode()));
-        compression = Math.clamp(digest.getInt("compression", 0, 0), DEFAULT_COMPRESSION, MAX_COMPRESSION);
+        binCount = Math.clamp(
+                (long) BINS_PER_COMPRESSION * digest.getInt("compression", 0, 0), DEFAULT_BIN_COUNT, MAX_BIN_COUNT);
         digest.rejectUnreadKeys();
     }
 
-    private static double parsePercent(String text) {
-        double percent = TextNode.valueOf(text).asDouble(-1);
-        if (percent >= 0 && percent <= 100) {
-            return percent;
+    private double parseArgument(String text) {
+        double number = TextNode.valueOf(text).asDouble(Double.NaN);
+        if (computesRanks ? Double.isFinite(number) : number >= 0 && number <= 100) {
+            return number;
         }
-        throw StoreException.ofIllegalArgument("a percent must be a number from 0 to 100, but is [" + text + "]");
+        throw StoreException.ofIllegalArgument(
+                (computesRanks ? "a value to rank must be a number" : "a percent must be a number from 0 to 100")
+                        + ", but is [" + text + "]");
     }
 
     @Override
     public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
         ValueSource source = options.resolveNumbers(context, ValueType.DOUBLE);
-        return new MetricAggregator<Result>(context, topLevel, source, () -> new Result(source.getResultFormat())) {
+        return new MetricAggregator<Result>(context, topLevel, source, Result::new) {
             @Override
             void addValues(Result result, int start, int end) {
-                long previousBytes = result.getHeapBytes();
+                long previousBytes = result.sketch.getHeapBytes();
                 for (int index = start; index < end; index++) {
-                    result.addValue(source.getType().toDouble(column.values[index]));
+                    result.sketch.addValue(source.getType().toDouble(column.values[index]));
                 }
-                context.reserveBytes(result.getHeapBytes() - previousBytes);
+                context.reserveBytes(result.sketch.getHeapBytes() - previousBytes);
             }
         };
     }
 
     @Override
     public AggregationResult createResult() {
-        return new Result(null);
+        return new Result();
     }
 
-    private final class Result extends FormattedResult {
-        private final DoubleArrayList values = new DoubleArrayList();
-        private @Nullable MergingDigest digest;
-        // Merging digests loses their exact extremes.
-        private double minimum = Double.POSITIVE_INFINITY;
-        private double maximum = Double.NEGATIVE_INFINITY;
+    private final class Result implements AggregationResult {
+        private final QuantileSketch sketch = new QuantileSketch(binCount);
 
-        Result(@Nullable FieldFormat fieldFormat) {
-            super(PercentilesAggregation.this.options, fieldFormat);
-        }
-
-        void addValue(double value) {
-            minimum = Math.min(minimum, value);
-            maximum = Math.max(maximum, value);
-            if (digest == null && values.size() < MAX_EXACT_VALUE_COUNT) {
-                values.add(value);
-            } else {
-                getOrCreateDigest().add(value);
-            }
-        }
-
-        private MergingDigest getOrCreateDigest() {
-            if (digest == null) {
-                digest = new MergingDigest(compression);
-                for (double value : values.toArray()) {
-                    digest.add(value);
-                }
-                values.release();
-            }
-            return digest;
-        }
-
-        long getHeapBytes() {
-            return digest == null ? 20L * values.size() : (long) (compression * 160);
+        @Override
+        public void writeTo(WireWriter writer) {
+            sketch.writeTo(writer);
         }
 
         @Override
-        void writeState(WireWriter writer) {
-            ByteBuffer encodedDigest = ByteBuffer.allocate(digest == null ? 0 : digest.byteSize());
-            if (digest != null) {
-                digest.asBytes(encodedDigest);
-            }
-            writer.writeDouble(minimum)
-                    .writeDouble(maximum)
-                    .writeByteArray(encodedDigest.array())
-                    .writeVarInt(values.size());
-            for (double value : values.toArray()) {
-                writer.writeDouble(value);
-            }
+        public void mergeFrom(WireReader reader, SearchTask task) {
+            long previousBytes = sketch.getHeapBytes();
+            sketch.mergeFrom(reader);
+            task.reserveBytes(sketch.getHeapBytes() - previousBytes);
         }
 
-        @Override
-        void mergeState(WireReader reader, SearchTask task) {
-            long previousBytes = getHeapBytes();
-            minimum = Math.min(minimum, reader.readDouble());
-            maximum = Math.max(maximum, reader.readDouble());
-            byte[] encodedDigest = reader.readByteArray();
-            if (encodedDigest.length > 0) {
-                getOrCreateDigest().add(List.of(MergingDigest.fromBytes(ByteBuffer.wrap(encodedDigest))));
-            }
-            for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-                addValue(reader.readDouble());
-            }
-            task.reserveBytes(Math.max(0, getHeapBytes() - previousBytes));
-        }
-
-        private double getPercentile(double percent) {
-            if (digest != null) {
-                return percent == 0 ? minimum : percent == 100 ? maximum : digest.quantile(percent / 100);
-            }
-            if (values.isEmpty()) {
-                return Double.NaN;
-            }
-            Arrays.sort(values.buffer, 0, values.size());
-            double rank = percent / 100 * (values.size() - 1);
-            double lower = values.get((int) rank);
-            return lower + (rank - Math.floor(rank)) * (values.get((int) Math.ceil(rank)) - lower);
+        private double computeValue(double argument) {
+            return computesRanks ? 100 * sketch.getRank(argument) : sketch.getQuantile(argument / 100);
         }
 
         @Override
         public String getTypeName() {
-            return "tdigest_percentiles";
+            return "tdigest_" + options.aggregationType();
         }
 
         @Override
         public double getOrderValue(List<String> path) {
-            return getPercentile(parsePercent(String.join(".", path)));
+            return computeValue(
+                    path.isEmpty() && arguments.length == 1 ? arguments[0] : parseArgument(String.join(".", path)));
         }
 
         @Override
         public void renderFields(RenderContext context) throws IOException {
-            ValueFormat format = getFormat(ValueType.DOUBLE);
+            ValueFormat format =
+                    computesRanks ? ValueFormat.RAW : options.resolveFormat(context.fieldTypes, ValueType.DOUBLE);
             JsonGenerator generator = context.generator;
             if (keyed) {
                 generator.writeObjectFieldStart("values");
-                for (double percent : percents) {
-                    context.writeMetric(String.valueOf(percent), getPercentile(percent), format);
+                for (double argument : arguments) {
+                    context.writeMetric(String.valueOf(argument), computeValue(argument), format);
                 }
                 generator.writeEndObject();
                 return;
             }
             generator.writeArrayFieldStart("values");
-            for (double percent : percents) {
+            for (double argument : arguments) {
                 generator.writeStartObject();
-                generator.writeNumberField("key", percent);
-                context.writeMetric("value", getPercentile(percent), format);
+                generator.writeNumberField("key", argument);
+                context.writeMetric("value", computeValue(argument), format);
                 generator.writeEndObject();
             }
             generator.writeEndArray();

@@ -6,7 +6,6 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.ValueFormat;
@@ -87,10 +86,14 @@ final class RangeAggregation implements Aggregation {
         ValueSource source = options.resolveNumbers(context, unmappedType);
         ValueType type = source.getType();
         Column column = new Column(source);
-        Range[] ranges = resolveRanges(options.createFormat(source.getFormat())).stream()
-                .map(range ->
-                        type == ValueType.FLOAT ? new Range(range.index, (float) range.from, (float) range.to) : range)
-                .toArray(Range[]::new);
+        Range[] ranges = (source.isMapped()
+                        ? resolveRanges(options.createFormat(source.getFormat()))
+                        : List.<Range>of())
+                .stream()
+                        .map(range -> type == ValueType.FLOAT
+                                ? new Range(range.index, (float) range.from, (float) range.to)
+                                : range)
+                        .toArray(Range[]::new);
         return new BucketAggregator(children, context, topLevel) {
             private final int[] lastPositions = new int[ranges.length];
 
@@ -126,32 +129,31 @@ final class RangeAggregation implements Aggregation {
 
             @Override
             public AggregationResult buildResult(int parentBucket) throws IOException {
-                return new Result(
-                        source.getResultFormat(), NumberedBuckets.build(children, this, parentBucket, ranges.length));
+                return new Result(NumberedBuckets.build(children, this, parentBucket, definitions.size()));
             }
         };
     }
 
     @Override
     public AggregationResult createResult() {
-        return new Result(null, new NumberedBuckets(children));
+        return new Result(new NumberedBuckets(children));
     }
 
-    private final class Result extends FormattedResult {
+    private final class Result implements AggregationResult {
         private final NumberedBuckets buckets;
 
-        Result(@Nullable FieldFormat fieldFormat, NumberedBuckets buckets) {
-            super(RangeAggregation.this.options, fieldFormat);
+        Result(NumberedBuckets buckets) {
+
             this.buckets = buckets;
         }
 
         @Override
-        void writeState(WireWriter writer) {
+        public void writeTo(WireWriter writer) {
             buckets.writeTo(writer);
         }
 
         @Override
-        void mergeState(WireReader reader, SearchTask task) {
+        public void mergeFrom(WireReader reader, SearchTask task) {
             buckets.mergeFrom(reader, task);
         }
 
@@ -162,7 +164,7 @@ final class RangeAggregation implements Aggregation {
 
         @Override
         public void renderFields(RenderContext context) throws IOException {
-            ValueFormat format = getFormat(unmappedType);
+            ValueFormat format = options.resolveFormat(context.fieldTypes, unmappedType);
             context.startBuckets(keyed);
             for (Range range : resolveRanges(format)) {
                 String key = Objects.requireNonNullElse(

@@ -2,7 +2,9 @@ package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.sort.DocumentPositions;
 import java.io.IOException;
 
 /** The destination of one response's aggregations. It enforces the bucket limit. */
@@ -11,11 +13,16 @@ public final class RenderContext {
 
     final JsonGenerator generator;
     final boolean typedKeys;
+    final FieldTypes fieldTypes;
+    final DocumentPositions positions;
     private int bucketCount;
 
-    public RenderContext(JsonGenerator generator, boolean typedKeys) {
+    public RenderContext(
+            JsonGenerator generator, boolean typedKeys, FieldTypes fieldTypes, DocumentPositions positions) {
         this.generator = generator;
         this.typedKeys = typedKeys;
+        this.fieldTypes = fieldTypes;
+        this.positions = positions;
     }
 
     static void checkBucketCount(long count) {

@@ -3,7 +3,6 @@ package io.seqstore.search.aggregation;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.SegmentMatches;
@@ -13,7 +12,6 @@ import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.DocValuesSkipper;
-import org.jspecify.annotations.Nullable;
 
 /** The {@code extended_stats} aggregation and its parts: {@code stats}, {@code min}, {@code max}, {@code sum}, {@code avg} and {@code value_count}. */
 record StatsAggregation(String type, FieldOptions options, double sigma) implements Aggregation {
@@ -34,7 +32,7 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
                 : options.resolveNumbers(context, ValueType.DOUBLE);
         ValueType valueType = source.getType();
         boolean isExtended = type.equals(EXTENDED_TYPE);
-        return new MetricAggregator<Result>(context, topLevel, source, () -> new Result(source.getResultFormat())) {
+        return new MetricAggregator<Result>(context, topLevel, source, Result::new) {
             @Override
             public void collectSegment(SegmentMatches matches) throws IOException {
                 DocValuesSkipper bounds = column.getSkipper();
@@ -73,19 +71,15 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
 
     @Override
     public AggregationResult createResult() {
-        return new Result(null);
+        return new Result();
     }
 
-    private final class Result extends FormattedResult {
+    private final class Result implements AggregationResult {
         private long count;
         private double minimum = Double.POSITIVE_INFINITY;
         private double maximum = Double.NEGATIVE_INFINITY;
         private final CompensatedSum sum = new CompensatedSum();
         private final CompensatedSum sumOfSquares = new CompensatedSum();
-
-        Result(@Nullable FieldFormat fieldFormat) {
-            super(StatsAggregation.this.options, fieldFormat);
-        }
 
         void addExtremes(long valueCount, double otherMinimum, double otherMaximum) {
             count += valueCount;
@@ -98,19 +92,17 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
         }
 
         @Override
-        void writeState(WireWriter writer) {
-            writer.writeVarLong(count)
-                    .writeDouble(minimum)
-                    .writeDouble(maximum)
-                    .writeDouble(sum.getValue())
-                    .writeDouble(sumOfSquares.getValue());
+        public void writeTo(WireWriter writer) {
+            writer.writeVarLong(count).writeDouble(minimum).writeDouble(maximum);
+            sum.writeTo(writer);
+            sumOfSquares.writeTo(writer);
         }
 
         @Override
-        void mergeState(WireReader reader, SearchTask task) {
+        public void mergeFrom(WireReader reader, SearchTask task) {
             addExtremes(reader.readVarLong(), reader.readDouble(), reader.readDouble());
-            sum.addValue(reader.readDouble());
-            sumOfSquares.addValue(reader.readDouble());
+            sum.mergeFrom(reader);
+            sumOfSquares.mergeFrom(reader);
         }
 
         @Override
@@ -126,9 +118,8 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
                 case "avg" -> sum.getValue() / count;
                 case "sum" -> sum.getValue();
                 default -> {
-                    Double value = type.equals(EXTENDED_TYPE)
-                            ? computeVariance().metrics().get(name)
-                            : null;
+                    Double value =
+                            type.equals(EXTENDED_TYPE) ? computeVariance().findMetric(name) : null;
                     if (value == null) {
                         throw StoreException.ofIllegalArgument(
                                 "[order] selects [" + name + "], which is not a metric of [" + type + "]");
@@ -143,7 +134,9 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
             if (type.endsWith("stats") && path.size() == 1) {
                 return getMetric(path.getFirst());
             }
-            return AggregationResult.selectsSingleValue(path) ? getMetric(type) : super.getOrderValue(path);
+            return AggregationResult.selectsSingleValue(path)
+                    ? getMetric(type)
+                    : AggregationResult.super.getOrderValue(path);
         }
 
         @Override
@@ -152,7 +145,8 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
                 context.generator.writeNumberField("value", count);
                 return;
             }
-            ValueFormat format = count == 0 ? ValueFormat.RAW : getFormat(ValueType.DOUBLE);
+            ValueFormat format =
+                    count == 0 ? ValueFormat.RAW : options.resolveFormat(context.fieldTypes, ValueType.DOUBLE);
             if (type.endsWith("stats")) {
                 context.generator.writeNumberField("count", count);
                 for (String name : List.of("min", "max", "avg", "sum")) {
@@ -176,6 +170,16 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
             double newSum = sum + value;
             roundingError += Math.abs(sum) >= Math.abs(value) ? sum - newSum + value : value - newSum + sum;
             sum = newSum;
+        }
+
+        /** The rounding error is sent too, so that the way in which values are divided among shards rarely shows. */
+        void writeTo(WireWriter writer) {
+            writer.writeDouble(sum).writeDouble(roundingError);
+        }
+
+        void mergeFrom(WireReader reader) {
+            addValue(reader.readDouble());
+            roundingError += reader.readDouble();
         }
 
         double getValue() {

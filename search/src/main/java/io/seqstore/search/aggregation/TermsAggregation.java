@@ -2,7 +2,7 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.TypedValue;
@@ -46,7 +46,7 @@ final class TermsAggregation implements Aggregation {
 
     @Override
     public AggregationResult createResult() {
-        return new Result(null);
+        return new Result();
     }
 
     final class Result extends KeyedResult {
@@ -54,14 +54,15 @@ final class TermsAggregation implements Aggregation {
         /** The most by which a bucket's count can be too low, or -1 if that is unknown. */
         private long countError;
 
-        Result(@Nullable FieldFormat fieldFormat) {
-            super(TermsAggregation.this.options, fieldFormat, children);
+        Result() {
+            super(children);
         }
 
         /** Records that buckets with {@code documentCount} documents in total, all ordered after {@code lastKept}, were dropped. */
         void recordDroppedBuckets(long documentCount, Bucket lastKept) {
             otherDocumentCount += documentCount;
-            if (documentCount > 0 && !order.isByKey()) {
+            // In key order the first buckets are complete, but [min_doc_count] can remove those and expose later ones.
+            if (documentCount > 0 && (!order.isByKey() || minDocumentCount > 1)) {
                 addCountError(order.isByDescendingCount() ? lastKept.documentCount : -1);
             }
         }
@@ -89,7 +90,7 @@ final class TermsAggregation implements Aggregation {
         }
 
         @Override
-        void writeState(WireWriter writer) {
+        public void writeTo(WireWriter writer) {
             if (buckets.size() <= shardSize) {
                 writeBuckets(buckets.entrySet(), writer);
             } else {
@@ -102,7 +103,7 @@ final class TermsAggregation implements Aggregation {
         }
 
         @Override
-        void mergeState(WireReader reader, SearchTask task) {
+        public void mergeFrom(WireReader reader, SearchTask task) {
             mergeBuckets(reader, task);
             otherDocumentCount += reader.readVarLong();
             addCountError(reader.readSignedVarLong());
@@ -110,14 +111,19 @@ final class TermsAggregation implements Aggregation {
 
         @Override
         public String getTypeName() {
-            ValueType type = getFormat(ValueType.STRING).getType();
+            return "terms";
+        }
+
+        @Override
+        public String getTypeName(FieldTypes types) {
+            ValueType type = options.resolveFormat(types).getType();
             return type.isBinary() ? "sterms" : type.isFloatingPoint() ? "dterms" : "lterms";
         }
 
         @Override
         public void renderFields(RenderContext context) throws IOException {
             List<Map.Entry<TypedValue, Bucket>> selected = selectBuckets(size, minDocumentCount);
-            ValueFormat format = getFormat(ValueType.STRING);
+            ValueFormat format = options.resolveFormat(context.fieldTypes);
             context.generator.writeNumberField("doc_count_error_upper_bound", countError);
             context.generator.writeNumberField(
                     "sum_other_doc_count", otherDocumentCount + countDocumentsOutside(selected, minDocumentCount));
@@ -125,9 +131,11 @@ final class TermsAggregation implements Aggregation {
             for (Map.Entry<TypedValue, Bucket> entry : selected) {
                 context.startBucket("");
                 context.generator.writeFieldName("key");
-                ValueFormat.writeRawValue(entry.getKey(), context.generator);
+                TypedValue key = entry.getKey()
+                        .castIfExact(format.getType() == ValueType.FLOAT ? ValueType.DOUBLE : format.getType());
+                ValueFormat.writeRawValue(key, context.generator);
                 if (format.hasTextForm()) {
-                    context.generator.writeStringField("key_as_string", format.formatValue(entry.getKey()));
+                    context.generator.writeStringField("key_as_string", format.formatValue(key));
                 }
                 context.endBucket(entry.getValue());
             }

@@ -173,9 +173,7 @@ final class TermsAggregator extends BucketAggregator {
                 new PriorityQueue<>((left, right) -> order.compare(right.entry, left.entry));
         long droppedCount = 0;
         long minimumCount = 0;
-        for (int key : aggregation.minDocumentCount == 0 && !context.isBuildingGapBucket
-                ? getAllKeys()
-                : getKeys(parentBucket)) {
+        for (int key : aggregation.minDocumentCount == 0 ? getAllKeys() : getKeys(parentBucket)) {
             long documentCount = getDocumentCount(parentBucket, key);
             if (documentCount < minimumCount) {
                 droppedCount += documentCount;
@@ -195,7 +193,7 @@ final class TermsAggregator extends BucketAggregator {
                 minimumCount = selected.element().entry.getValue().documentCount;
             }
         }
-        TermsAggregation.Result result = aggregation.new Result(source.getResultFormat());
+        TermsAggregation.Result result = aggregation.new Result();
         for (Candidate candidate : selected) {
             result.buckets.put(
                     candidate.entry.getKey(),

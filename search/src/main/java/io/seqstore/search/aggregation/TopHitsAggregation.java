@@ -6,7 +6,6 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.fetch.FetchOptions;
 import io.seqstore.search.fetch.HitRenderer;
-import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
@@ -14,8 +13,10 @@ import io.seqstore.search.query.sort.BatchHits;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitBound;
 import io.seqstore.search.query.sort.HitOrder;
+import io.seqstore.search.query.sort.SortValueWriter;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.lucene.index.LeafReaderContext;
@@ -50,9 +51,8 @@ record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetch
         context.reserveBytes(20L
                 * DocumentBatch.CAPACITY
                 * (2L * order.keys().size() + fetchOptions.docValueFields().size()));
-        BatchHits batchHits = new BatchHits(order, context.shardIndex, context.getShard());
-        HitRenderer renderer =
-                new HitRenderer(fetchOptions, _ -> MatchAllDocsQuery.INSTANCE, order, context.getShard());
+        BatchHits batchHits = new BatchHits(order, context.shardIndex, context.getShard(), context.documentLoader);
+        HitRenderer renderer = new HitRenderer(fetchOptions, _ -> MatchAllDocsQuery.INSTANCE, context.getShard());
         BucketStates<Result> results = new BucketStates<>(context, 256, Result::new);
         return new Aggregator() {
             @Override
@@ -145,8 +145,10 @@ record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetch
             generator.writeEndObject();
             generator.writeNullField("max_score");
             generator.writeArrayFieldStart("hits");
-            for (byte[] json : hits.values().stream().skip(from).toList()) {
-                RawJson.writeValue(generator, new BytesRef(json));
+            SortValueWriter writer = new SortValueWriter(order, context.fieldTypes, context.positions);
+            for (Map.Entry<Hit, byte[]> entry :
+                    hits.entrySet().stream().skip(from).toList()) {
+                writer.writeHit(entry.getKey(), new BytesRef(entry.getValue()), generator);
             }
             generator.writeEndArray();
             generator.writeEndObject();

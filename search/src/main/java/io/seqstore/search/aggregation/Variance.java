@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The metrics that {@code extended_stats} adds to {@code stats}, by name. */
 record Variance(boolean isEmpty, Map<String, Double> metrics, Map<String, Double> bounds) {
@@ -21,6 +22,14 @@ record Variance(boolean isEmpty, Map<String, Double> metrics, Map<String, Double
             result.bounds.put("lower" + suffix, sum / count - sigma * Math.sqrt(variance));
         }
         return result;
+    }
+
+    /** A bound is named as in {@code std_upper}. */
+    @Nullable
+    Double findMetric(String name) {
+        return metrics.containsKey(name)
+                ? metrics.get(name)
+                : name.startsWith("std_") ? bounds.get(name.substring("std_".length())) : null;
     }
 
     /** As in Elasticsearch, the sampling variance of one value is the string "NaN". */

@@ -9,6 +9,7 @@ import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.BatchHits;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitCounter;
 import io.seqstore.search.query.sort.TopHits;
@@ -22,16 +23,15 @@ import org.jspecify.annotations.Nullable;
 /** Runs the query phase of one search on the shards of one node, and merges their results. Thread-safe. */
 public final class QueryPhase {
     private final SearchSource source;
-    private final @Nullable Hit after;
+    private final SearchState state;
     private final SearchTask task;
     private final QueryResult nodeResult;
     private final AtomicLong nodeHitCount = new AtomicLong();
     private @Nullable StoreException mergeFailure;
 
-    /** @param after the last hit of a scroll's previous page */
-    public QueryPhase(SearchSource source, @Nullable Hit after, SearchTask task) {
+    public QueryPhase(SearchSource source, SearchState state, SearchTask task) {
         this.source = source;
-        this.after = after;
+        this.state = state;
         this.task = task;
         this.nodeResult = new QueryResult(source);
     }
@@ -55,26 +55,28 @@ public final class QueryPhase {
     private QueryResult computeResult(
             int shardIndex, QueryContext context, Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
+        context.setKnownTypes(state.knownTypes());
         ShardAggregator aggregator = new ShardAggregator(source.aggregations(), context, shardIndex, documentLoader);
         HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
         TopHits topHits = source.size() == 0
                 ? null
-                : new TopHits(
-                        source.order(),
-                        source.getWindowSize(),
-                        shardIndex,
-                        context,
-                        source.searchAfter(),
-                        after,
-                        getBottomHit());
+                : createTopHits(new BatchHits(source.order(), shardIndex, context, documentLoader));
         ShardSearch search = new ShardSearch(source, context, aggregator, counter, topHits);
         search.collectSegments();
-        QueryResult result = new QueryResult(source, aggregator.buildResults(), context.getFieldErrors());
+        QueryResult result =
+                new QueryResult(source, aggregator.buildResults(), context.getFieldErrors(), context.getFieldTypes());
         result.hits = topHits == null ? List.of() : topHits.drainHits();
         result.totalHits = counter.getShardCount();
         result.maxScore = search.getMaxScore();
         result.skippedShardCount = search.isSkipped() ? 1 : 0;
         return result;
+    }
+
+    private TopHits createTopHits(BatchHits batchHits) {
+        Hit after = source.searchAfter().isEmpty()
+                ? state.lastHit()
+                : batchHits.parseSearchAfter(source.searchAfter(), state.lastShardIndex());
+        return new TopHits(source.order(), source.getWindowSize(), batchHits, task, after, getBottomHit());
     }
 
     private synchronized @Nullable Hit getBottomHit() {

@@ -4,6 +4,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.AggregationResults;
 import io.seqstore.search.query.FieldErrors;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.Hit;
 import java.util.ArrayList;
@@ -18,12 +19,14 @@ public final class QueryResult {
     float maxScore;
     int skippedShardCount;
     private final FieldErrors fieldErrors;
+    private final FieldTypes fieldTypes;
 
     public QueryResult(SearchSource source) {
-        this(source, source.aggregations().createResults(), new FieldErrors());
+        this(source, source.aggregations().createResults(), new FieldErrors(), new FieldTypes());
     }
 
-    QueryResult(SearchSource source, AggregationResults aggregations, FieldErrors fieldErrors) {
+    QueryResult(SearchSource source, AggregationResults aggregations, FieldErrors fieldErrors, FieldTypes fieldTypes) {
+        this.fieldTypes = fieldTypes;
         this.fieldErrors = fieldErrors;
         this.source = source;
         this.aggregations = aggregations;
@@ -59,9 +62,14 @@ public final class QueryResult {
         return fieldErrors;
     }
 
+    public FieldTypes getFieldTypes() {
+        return fieldTypes;
+    }
+
     public void writeTo(WireWriter writer) {
         writer.writeVarLong(totalHits).writeDouble(maxScore).writeVarInt(skippedShardCount);
         fieldErrors.writeTo(writer);
+        fieldTypes.writeTo(writer);
         aggregations.writeTo(writer.writeCollection(hits, Hit::writeTo));
     }
 
@@ -70,6 +78,7 @@ public final class QueryResult {
         maxScore = Math.max(maxScore, (float) reader.readDouble());
         skippedShardCount += reader.readVarInt();
         fieldErrors.mergeFrom(reader);
+        fieldTypes.mergeFrom(reader);
         List<Hit> mergedHits = new ArrayList<>(reader.readList(Hit::readFrom));
         if (!mergedHits.isEmpty()) {
             mergedHits.addAll(hits);

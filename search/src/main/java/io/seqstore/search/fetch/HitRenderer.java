@@ -12,8 +12,6 @@ import io.seqstore.search.query.HighlightTerms;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
 import io.seqstore.search.query.sort.Hit;
-import io.seqstore.search.query.sort.HitOrder;
-import io.seqstore.search.query.sort.SortValueFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -28,7 +26,7 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.util.BytesRef;
 
-/** The fetch phase on one shard: reads the documents of hits and renders each as a JSON object. Not thread-safe. */
+/** The fetch phase on one shard: reads the documents of hits and renders each as a JSON object, without its sort values. Not thread-safe. */
 public final class HitRenderer {
     /** Bounds the sources that are in memory before their size is known. */
     private static final int TARGET_CHUNK_BYTES = 64 * 1024;
@@ -38,18 +36,14 @@ public final class HitRenderer {
     private final FetchOptions options;
     private final QueryContext context;
     private final HitFields hitFields;
-    private final List<SortValueFormat> sortFormats;
+
     private final Map<String, HighlightedField> highlightedFields = new LinkedHashMap<>();
 
-    public HitRenderer(FetchOptions options, QueryDefinition query, HitOrder order, QueryContext context) {
+    public HitRenderer(FetchOptions options, QueryDefinition query, QueryContext context) {
         this.options = options;
         this.context = context;
         this.hitFields = new HitFields(options, context);
-        this.sortFormats = order.isByRelevance()
-                ? List.of()
-                : order.keys().stream()
-                        .map(key -> new SortValueFormat(key, context))
-                        .toList();
+
         if (!options.highlights().isEmpty()) {
             HighlightTerms terms = HighlightTerms.ofQuery(query.toQuery(context));
             options.highlights().forEach(highlight -> addHighlighters(highlight, terms));
@@ -140,13 +134,7 @@ public final class HitRenderer {
                 .forEach(fragment -> highlights.withArrayProperty(name).add(fragment)));
         writeUnlessEmpty("highlight", highlights, generator);
         context.getTask().releaseBytes(treeBytes);
-        if (!sortFormats.isEmpty()) {
-            generator.writeArrayFieldStart("sort");
-            for (int index = 0; index < sortFormats.size(); index++) {
-                sortFormats.get(index).writeValue(hit.sortValues()[index], generator);
-            }
-            generator.writeEndArray();
-        }
+
         generator.writeEndObject();
     }
 

@@ -19,6 +19,14 @@ public final class RawJson {
         ((OutputStream) generator.getOutputTarget()).write(json.bytes, json.offset, json.length);
     }
 
+    /** Writes one object with the members of two non-empty objects. */
+    public static void writeMergedObject(JsonGenerator generator, BytesRef first, BytesRef second) throws IOException {
+        writeValue(generator, new BytesRef(first.bytes, first.offset, first.length - 1));
+        OutputStream output = (OutputStream) generator.getOutputTarget();
+        output.write(',');
+        output.write(second.bytes, second.offset + 1, second.length - 1);
+    }
+
     /** Writes the fields of a JSON object. */
     public interface FieldWriter {
         void writeFields(JsonGenerator generator) throws IOException;

@@ -85,6 +85,7 @@ public final class DateFormat {
                     ? DEFAULT_LOCALE
                     : new Locale.Builder()
                             .setLanguageTag(text.replace('_', '-'))
+                            .clearExtensions()
                             .build();
         } catch (IllformedLocaleException e) {
             throw new StoreException(400, "illegal_argument_exception", "invalid [locale] value [" + text + "]", e);

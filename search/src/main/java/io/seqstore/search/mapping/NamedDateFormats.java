@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The printers and parsers of Elasticsearch's named date formats, without the prefix "strict_". */
 final class NamedDateFormats {
-    /** English names, and the weeks of ISO 8601. */
-    static final Locale ISO_LOCALE = Locale.forLanguageTag("en-US-u-rg-gbzzzz");
+    /**
+     * English names, and the weeks of ISO 8601: the region has such weeks and no English names of its own. A locale with a
+     * region extension would say this directly, but the JDK resolves those without thread safety.
+     */
+    static final Locale ISO_LOCALE = Locale.of("en", "LI");
 
     private static final String ZONE_PATTERN = "[XXXXX][XXXX][X][z][VV]";
     private static final Pattern PATTERN_ELEMENT = Pattern.compile("\\.SSS|:ss|([a-zA-Z])\\1*|'.'|[-:]");

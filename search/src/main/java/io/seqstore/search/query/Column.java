@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.segment.SparseBatchReader;
-import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +33,7 @@ public final class Column {
 
     private final ValueSource source;
     private final SortedNumericDocValues[] numbers;
+    private final ValueType[] storedTypes;
     private int[] sparsePositions = new int[0];
     private SortedSetDocValues terms = DocValues.emptySortedSet();
     private @Nullable LeafReader reader;
@@ -43,10 +43,14 @@ public final class Column {
 
     public Column(ValueSource source) {
         this.source = source;
+        this.storedTypes = source.variants.stream()
+                .map(field -> FieldFormat.ofField(field).type())
+                .toArray(ValueType[]::new);
         this.numbers = new SortedNumericDocValues[source.getType().isBinary() ? 0 : source.variants.size()];
     }
 
     public void openSegment(LeafReaderContext segment) throws IOException {
+        source.assumption.run();
         reader = segment.reader();
         openIterators(reader);
     }
@@ -158,7 +162,7 @@ public final class Column {
             ensureCapacity(end);
             while (index < end) {
                 long value = numbers[variant].nextValue();
-                values[index++] = needsConversion ? convertValue(value) : value;
+                values[index++] = needsConversion ? convertValue(storedTypes[variant], value) : value;
             }
         }
         if (numbers.length > 1) {
@@ -168,15 +172,17 @@ public final class Column {
     }
 
     private boolean needsConversion(int variant) {
-        FieldKind kind = source.variants.get(variant).getKind();
-        return (source.getType() == ValueType.DOUBLE && kind == FieldKind.LONG)
-                || (source.getType() == ValueType.DATE && kind == FieldKind.DATE_NANOS);
+        return storedTypes[variant] != source.getType()
+                && !(storedTypes[variant].isFloatingPoint() && source.getType().isFloatingPoint());
     }
 
-    private long convertValue(long value) {
-        return source.getType() == ValueType.DATE
+    private long convertValue(ValueType storedType, long value) {
+        if (source.getType().isFloatingPoint()) {
+            return NumericUtils.doubleToSortableLong(storedType.toDouble(value));
+        }
+        return storedType == ValueType.DATE_NANOS
                 ? TimeUnit.NANOSECONDS.toMillis(value)
-                : NumericUtils.doubleToSortableLong((double) value);
+                : (long) storedType.toDouble(value);
     }
 
     private void ensureCapacity(int valueCount) {

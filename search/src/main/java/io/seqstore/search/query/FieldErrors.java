@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Errors about a field that count only if no shard can use the field. Dynamic fields live in the shards' catalogs, so one
- * shard can lack a field, or have it with another type. Not thread-safe.
+ * Errors about a field that count only if no shard can use the field, because one index can lack it, or have it with
+ * another dynamic type. Not thread-safe.
  */
 public final class FieldErrors {
     private final Set<String> validUses = new HashSet<>();
@@ -20,10 +20,6 @@ public final class FieldErrors {
     public void recordValidUse(String use) {
         validUses.add(use);
         errorsByUse.remove(use);
-    }
-
-    public boolean hasValidUse(String use) {
-        return validUses.contains(use);
     }
 
     public void recordError(String use, StoreException error) {

@@ -11,12 +11,24 @@ import org.jspecify.annotations.Nullable;
 /** The type of a field in one shard, with the date pattern and locale of its mapping. */
 public record FieldFormat(ValueType type, @Nullable String datePattern, Locale locale) {
     private static final ValueType[] TYPES = ValueType.values();
-    private static final Comparator<FieldFormat> ORDER = Comparator.comparing(FieldFormat::type)
+
+    /** Of the formats that a field has in several indices, aggregations show the last. */
+    static final Comparator<FieldFormat> ORDER = Comparator.comparing(FieldFormat::type)
             .thenComparing(format -> String.valueOf(format.datePattern))
             .thenComparing(format -> format.locale.toLanguageTag());
 
-    public FieldFormat(ValueType type, @Nullable String datePattern) {
-        this(type, datePattern, DateFormat.DEFAULT_LOCALE);
+    /** Returns the format of a mapping that names only the type. */
+    public static FieldFormat ofType(ValueType type) {
+        return new FieldFormat(
+                type,
+                type.isDate()
+                        ? (type == ValueType.DATE ? DateFormat.DEFAULT : DateFormat.DEFAULT_NANOS).getPattern()
+                        : null,
+                DateFormat.DEFAULT_LOCALE);
+    }
+
+    public FieldFormat withType(ValueType newType) {
+        return new FieldFormat(newType, datePattern, locale);
     }
 
     public static FieldFormat ofField(SearchField field) {
@@ -44,10 +56,5 @@ public record FieldFormat(ValueType type, @Nullable String datePattern, Locale l
 
     public void writeTo(WireWriter writer) {
         writer.writeEnum(type).writeOptionalString(datePattern).writeString(locale.toLanguageTag());
-    }
-
-    /** Chooses the format of merged results, whatever the order in which they arrive. */
-    public FieldFormat selectWider(@Nullable FieldFormat other) {
-        return other == null || ORDER.compare(this, other) > 0 ? this : other;
     }
 }

@@ -36,6 +36,7 @@ public final class QueryContext implements AutoCloseable {
     private final long nowMillis;
     private final SearchTask task;
     private final FieldErrors fieldErrors = new FieldErrors();
+    private FieldTypes fieldTypes = new FieldTypes();
     private int clauseCount;
 
     /** Whether creating a scorer enumerates terms, which can cost far more than using it. */
@@ -118,6 +119,16 @@ public final class QueryContext implements AutoCloseable {
 
     public FieldErrors getFieldErrors() {
         return fieldErrors;
+    }
+
+    /** Returns the types that the search is known to have, and those that this shard has recorded. */
+    public FieldTypes getFieldTypes() {
+        return fieldTypes;
+    }
+
+    /** Call before resolving any field. */
+    public void setKnownTypes(FieldTypes knownTypes) {
+        fieldTypes = knownTypes.copyFormats();
     }
 
     DocumentBatch getScratchBatch() {

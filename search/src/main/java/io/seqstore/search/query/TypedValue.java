@@ -1,5 +1,6 @@
 package io.seqstore.search.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.math.BigDecimal;
@@ -8,7 +9,7 @@ import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sort value or bucket key. Each carries its type because a dynamic field can have another type in each shard: numbers
+ * A sort value or bucket key. Each carries its type because a field can have another type in each index: numbers
  * and dates compare by magnitude and precede booleans, strings and addresses. Use {@link #compareTo} for equality.
  *
  * @param number the encoded column value, if the type is not binary
@@ -27,6 +28,18 @@ public record TypedValue(ValueType type, long number, BytesRef bytes) implements
 
     public static TypedValue ofBytes(ValueType type, BytesRef bytes) {
         return new TypedValue(type, 0, bytes);
+    }
+
+    /** Keeps an integer of up to 64 bits exact. */
+    public static TypedValue ofJsonNumber(JsonNode number) {
+        if (number.isIntegralNumber() && number.canConvertToLong()) {
+            return ofNumber(ValueType.LONG, number.asLong());
+        }
+        return number.isIntegralNumber()
+                        && number.asDouble() > 0
+                        && number.bigIntegerValue().bitLength() == Long.SIZE
+                ? ofNumber(ValueType.UNSIGNED_LONG, number.bigIntegerValue().longValue() + Long.MIN_VALUE)
+                : ofDouble(ValueType.DOUBLE, number.asDouble());
     }
 
     public static TypedValue readFrom(WireReader reader) {
@@ -66,6 +79,22 @@ public record TypedValue(ValueType type, long number, BytesRef bytes) implements
 
     public double toDouble() {
         return type.toDouble(number);
+    }
+
+    /** Returns the equal value of {@code newType}, or this value if there is none. */
+    public TypedValue castIfExact(ValueType newType) {
+        if (type == newType || !isComparableByValue(newType) || !Double.isFinite(toDouble())) {
+            return this;
+        }
+        TypedValue cast = newType.isFloatingPoint()
+                ? ofDouble(newType, newType == ValueType.FLOAT ? (float) toDouble() : toDouble())
+                : ofNumber(
+                        newType,
+                        toDecimal()
+                                .subtract(newType.getOrigin())
+                                .movePointRight(newType == ValueType.DATE_NANOS ? 6 : 0)
+                                .longValue());
+        return cast.compareTo(this) == 0 ? cast : this;
     }
 
     /** Returns false if the types alone decide the order of this value and one of {@code otherType}. */

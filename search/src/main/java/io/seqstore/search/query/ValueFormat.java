@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between a field's values and their form in requests and responses. Not thread-safe if it has a number pattern. */
 public final class ValueFormat {
-    public static final ValueFormat RAW =
-            new ValueFormat(new FieldFormat(ValueType.DOUBLE, null), null, ZoneOffset.UTC);
+    public static final ValueFormat RAW = new ValueFormat(FieldFormat.ofType(ValueType.DOUBLE), null, ZoneOffset.UTC);
 
     /** The exponent is bounded because rounding a decimal takes time in proportion to it. */
     private static final Pattern DECIMAL =
@@ -184,7 +183,7 @@ public final class ValueFormat {
         return text.trim();
     }
 
-    private static long clampToLong(BigDecimal value) {
+    public static long clampToLong(BigDecimal value) {
         return value.max(MIN_LONG).min(MAX_LONG).longValue();
     }
 

@@ -3,8 +3,8 @@ package io.seqstore.search.query;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldKind;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -15,107 +15,116 @@ public final class ValueSource {
     final @Nullable TypedValue missingValue;
     private final FieldFormat format;
 
+    /** Records what the values depend on, once a segment is read. A shard without matches then assumes nothing. */
+    final Runnable assumption;
+
     private ValueSource(
-            QueryContext context, List<SearchField> variants, FieldFormat format, @Nullable TypedValue missingValue) {
+            QueryContext context,
+            List<SearchField> variants,
+            FieldFormat format,
+            @Nullable TypedValue missingValue,
+            Runnable assumption) {
         this.context = context;
         this.variants = variants;
         this.format = format;
         this.missingValue = missingValue;
+        this.assumption = assumption;
     }
 
-    /** A field that the shard lacks has no values and has {@code unmappedType}. */
+    /**
+     * A field that the shard lacks has no values. Its format is that of other shards, if known, or else {@code unmappedType}.
+     * Throws status 400 if the field has no doc values.
+     */
     public static ValueSource resolve(QueryContext context, String name, ValueType unmappedType) {
-        return resolve(context, name, unmappedType, null);
-    }
-
-    private static ValueSource resolve(
-            QueryContext context, String name, ValueType unmappedType, @Nullable String numericAggregation) {
         List<SearchField> allVariants = context.getView().getFieldVariants(name);
-        if (allVariants.isEmpty() && FieldCatalog.isMetadataName(name)) {
-            if (!name.equals("_index") || numericAggregation != null) {
-                throw StoreException.ofIllegalArgument("sorting and aggregating on [" + name + "] is not supported");
+        FieldTypes types = context.getFieldTypes();
+        if (name.equals("_index")) {
+            return ofConstant(context, name, context.getIndex().name());
+        }
+        if (allVariants.isEmpty()) {
+            if (FieldCatalog.isMetadataName(name)) {
+                throw StoreException.ofIllegalArgument("[" + name + "] has no doc values");
             }
             return new ValueSource(
                     context,
                     List.of(),
-                    new FieldFormat(ValueType.STRING, null),
-                    TypedValue.ofBytes(
-                            ValueType.STRING, new BytesRef(context.getIndex().name())));
+                    Objects.requireNonNullElse(types.findFormat(name), FieldFormat.ofType(unmappedType)),
+                    null,
+                    () -> {});
         }
-        List<SearchField> variants = allVariants.stream()
-                .filter(field -> field.getMapping().isAggregatable()
-                        && (numericAggregation == null || field.getKind().isNumeric()))
-                .toList();
-        String use = (numericAggregation == null ? "values of " : "numbers of ") + name;
-        if (variants.isEmpty()) {
-            if (!allVariants.isEmpty()) {
-                context.reportTypeError(
-                        allVariants.getFirst(), use, createTypeError(allVariants.getFirst(), numericAggregation));
-            }
-            return new ValueSource(context, variants, new FieldFormat(unmappedType, null), null);
+        SearchField first = allVariants.getFirst();
+        if (!first.getMapping().isAggregatable()) {
+            throw createTypeError(
+                    first,
+                    first.isUntyped()
+                            ? "is past [index.mapping.total_fields.limit], so it cannot be sorted or aggregated; raise the limit or map the field"
+                            : "has no doc values for sorting or aggregations; use a keyword field instead");
         }
-        context.getFieldErrors().recordValidUse(use);
-        List<SearchField> numbers = variants.stream()
-                .filter(field ->
-                        field.getKind() == FieldKind.LONG || field.getKind().isFloatingPoint())
-                .toList();
-        return numbers.size() > 1
-                ? new ValueSource(context, numbers, new FieldFormat(ValueType.DOUBLE, null), null)
-                : new ValueSource(context, variants.subList(0, 1), FieldFormat.ofField(variants.getFirst()), null);
+        List<SearchField> variants = isNumber(first)
+                ? allVariants.stream().filter(ValueSource::isNumber).toList()
+                : List.of(first);
+        FieldFormat format = variants.size() > 1 ? FieldFormat.ofType(ValueType.DOUBLE) : FieldFormat.ofField(first);
+        types.recordFormat(name, format);
+        if (variants.size() < allVariants.size()) {
+            types.recordIncompleteField(name);
+        }
+        return new ValueSource(context, variants, format, null, () -> {});
     }
 
+    /** As {@link #resolve}, but also throws unless the values are numbers, dates or booleans. */
     public static ValueSource resolveNumeric(
             QueryContext context, String name, ValueType unmappedType, String aggregationType) {
-        return resolve(context, name, unmappedType, aggregationType);
+        SearchField field = context.getView().getField(name);
+        if (name.equals("_index")) {
+            throw StoreException.ofIllegalArgument(
+                    "[_index] is not supported for aggregation [" + aggregationType + "]");
+        }
+        if (field != null
+                && field.getMapping().isAggregatable()
+                && !field.getKind().isNumeric()) {
+            throw createTypeError(field, "is not supported for aggregation [" + aggregationType + "]");
+        }
+        return resolve(context, name, unmappedType);
     }
 
-    private static StoreException createTypeError(SearchField field, @Nullable String aggregationType) {
-        if (field.isUntyped()) {
-            return StoreException.ofIllegalArgument("Field [" + field.getName()
-                    + "] is past [index.mapping.total_fields.limit], so it has no type for sorting or aggregations;"
-                    + " raise the limit or map the field");
-        }
+    /** Returns a source in which every document has {@code text}. */
+    public static ValueSource ofConstant(QueryContext context, String name, String text) {
+        FieldFormat format = FieldFormat.ofType(ValueType.STRING);
+        context.getFieldTypes().recordFormat(name, format);
+        return new ValueSource(
+                context, List.of(), format, TypedValue.ofBytes(ValueType.STRING, new BytesRef(text)), () -> {});
+    }
+
+    private static boolean isNumber(SearchField field) {
+        return field.getMapping().isAggregatable()
+                && (field.getKind().isInteger() || field.getKind().isFloatingPoint());
+    }
+
+    private static StoreException createTypeError(SearchField field, String reason) {
         return StoreException.ofIllegalArgument(
-                "Field [" + field.getName() + "] of type [" + field.getMapping().typeName() + "] "
-                        + (field.getMapping().isAggregatable()
-                                ? "is not supported for aggregation [" + aggregationType + "]"
-                                : "has no doc values for sorting or aggregations; use a keyword field instead"));
+                "Field [" + field.getName() + "] of type [" + field.getMapping().typeName() + "] " + reason);
     }
 
     /** Refuses a {@code format} that the values would ignore. */
     public void checkFormat(@Nullable String pattern) {
-        if (pattern != null && !variants.isEmpty()) {
-            context.checkFormat(variants.getFirst(), !getType().isBinary() && getType() != ValueType.BOOLEAN);
+        if (pattern != null && !variants.isEmpty() && (getType().isBinary() || getType() == ValueType.BOOLEAN)) {
+            throw createTypeError(variants.getFirst(), "does not support [format]");
         }
     }
 
     /** Returns a source in which a document without values has {@code value}. */
     public ValueSource withMissing(TypedValue value) {
-        return missingValue != null ? this : new ValueSource(context, variants, format, value);
+        return missingValue != null ? this : new ValueSource(context, variants, format, value, assumption);
     }
 
-    /** Returns a source that reads an integer field as floating-point numbers. Other types are unchanged. */
-    public ValueSource widenIntegers() {
-        return getType() == ValueType.LONG
-                ? new ValueSource(context, variants, new FieldFormat(ValueType.DOUBLE, null), null)
-                : this;
+    /** Returns a source that converts its numbers or dates to {@code type}. */
+    public ValueSource withType(ValueType type) {
+        return new ValueSource(context, variants, format.withType(type), missingValue, assumption);
     }
 
-    /** Returns a source that reads nanoseconds as milliseconds, the precision of bucket keys. Other types are unchanged. */
-    public ValueSource truncateNanoseconds() {
-        return getType() == ValueType.DATE_NANOS
-                ? new ValueSource(
-                        context, variants, new FieldFormat(ValueType.DATE, format.datePattern(), format.locale()), null)
-                : this;
-    }
-
-    /** Returns whether the values that have a fraction are floats. */
-    public boolean hasFloatFractions() {
-        return variants.stream()
-                .map(SearchField::getKind)
-                .filter(FieldKind::isFloatingPoint)
-                .toList()
-                .equals(List.of(FieldKind.FLOAT));
+    /** Returns a source that runs {@code recorder} before it reads a segment. */
+    public ValueSource withAssumption(Runnable recorder) {
+        return new ValueSource(context, variants, format, missingValue, recorder);
     }
 
     /** Returns whether this shard can contribute a value. */
@@ -129,10 +138,6 @@ public final class ValueSource {
 
     public FieldFormat getFormat() {
         return format;
-    }
-
-    public @Nullable FieldFormat getResultFormat() {
-        return isMapped() ? format : null;
     }
 
     public long getNowMillis() {

@@ -23,6 +23,11 @@ public enum ValueType {
         return this == LONG || this == UNSIGNED_LONG;
     }
 
+    /** Returns whether a sort can show values of this type beside those of any other such type. */
+    public boolean isSortedAsNumber() {
+        return isInteger() || isFloatingPoint() || this == DATE;
+    }
+
     public boolean isFloatingPoint() {
         return this == DOUBLE || this == FLOAT;
     }
@@ -45,7 +50,7 @@ public enum ValueType {
     }
 
     /** Returns the integer that the column value 0 stands for. */
-    BigDecimal getOrigin() {
+    public BigDecimal getOrigin() {
         return this == UNSIGNED_LONG ? BigDecimal.valueOf(Long.MIN_VALUE).negate() : BigDecimal.ZERO;
     }
 }

@@ -15,7 +15,9 @@ import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.DocumentPositions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,21 +69,30 @@ abstract class LocalSearchTestBase {
 
     QueryResult runSearch(String body, SearchTask task) throws IOException {
         try (task) {
-            QueryPhase phase =
-                    new QueryPhase(SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0), null, task);
-            for (int index = 0; index < shards.size(); index++) {
-                try (SearchView view = shards.get(index).acquireView()) {
-                    phase.searchShard(
-                            index,
-                            view,
-                            indexMetadata,
-                            () -> List.of(indexMetadata.name()),
-                            LocalSearchTestBase::createDocuments);
-                }
-            }
-            phase.getResult().getFieldErrors().throwFirstError();
-            return phase.getResult();
+            return runSearch(body, new FieldTypes(), task);
         }
+    }
+
+    private QueryResult runSearch(String body, FieldTypes knownTypes, SearchTask task) throws IOException {
+        QueryPhase phase = new QueryPhase(
+                SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0),
+                new SearchState(knownTypes, null, Integer.MAX_VALUE),
+                task);
+        for (int index = 0; index < shards.size(); index++) {
+            try (SearchView view = shards.get(index).acquireView()) {
+                phase.searchShard(
+                        index,
+                        view,
+                        indexMetadata,
+                        () -> List.of(indexMetadata.name()),
+                        LocalSearchTestBase::createDocuments);
+            }
+        }
+        if (phase.getResult().getFieldTypes().hasWrongAssumption()) {
+            return runSearch(body, phase.getResult().getFieldTypes().copyFormats(), task);
+        }
+        phase.getResult().getFieldErrors().throwFirstError();
+        return phase.getResult();
     }
 
     JsonNode runAggregation(String query, String aggregation) throws IOException {
@@ -92,7 +103,9 @@ abstract class LocalSearchTestBase {
     static JsonNode renderAggregations(QueryResult result) throws IOException {
         return Json.MAPPER.readTree(RawJson.renderObject(
                 new SearchTask(new SearchTask.Budget(BUDGET_BYTES), Duration.ofMinutes(1)),
-                generator -> result.getAggregations().renderFields(new RenderContext(generator, false))));
+                generator -> result.getAggregations()
+                        .renderFields(new RenderContext(
+                                generator, false, result.getFieldTypes(), new DocumentPositions(List.of(), false)))));
     }
 
     Map<String, Long> countBuckets(String query, String aggregation) throws IOException {

@@ -109,6 +109,7 @@ class MappingTest {
             date_optional_time; 2027-3-4T5:6Z; false; 2027-03-04T05:06:00Z
             yyyy-DDD; 2027-100; false; 2027-04-09T23:00:00Z
             YYYY-MM-dd hh:mm; 2027-03-04 05:06; false; 2027-03-04T04:06:00Z
+            dd MMM yyyy hh a; 04 Sep 2027 05 PM; false; 2027-09-04T16:00:00Z
             YYYY-ww; 2027-10; false; 2027-03-07T23:00:00Z
             8yyyy-MM-dd; 2027-03-04; false; 2027-03-03T23:00:00Z
             date; 2027-3-4; false; 2027-03-03T23:00:00Z

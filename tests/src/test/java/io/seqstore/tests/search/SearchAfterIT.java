@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The {@code sort} of every hit continues the search at the next hit, also if shards disagree on the type of the field. */
+/** The {@code sort} of every hit continues the search at the next hit, also if indices disagree on the type of the field. */
 class SearchAfterIT {
     private static TestCluster cluster;
     private static JsonClient client;
@@ -31,6 +31,16 @@ class SearchAfterIT {
         createIndex("longs", "long", "1", "9223372036854775807", "-9223372036854775808");
         createIndex("doubles", "double", "1e300", "2e300", "-1e300", "0.0", "-0.0", "9223372036854775807");
         createIndex("fractions", "double", "0.1", "0.100000001", "0.10000000149011612", "0.7", "0.69999999");
+        createIndex(
+                "unsigned",
+                "unsigned_long",
+                "0",
+                "1",
+                "9223372036854775807",
+                "9223372036854775808",
+                "18446744073709551614",
+                "18446744073709551615");
+        createIndex("centuries", "date", "'1500-01-01'", "'1500-01-02'", "'2500-01-01'", "'2500-01-02'");
         createIndex("keywords", "keyword", "'1'", "'Infinity'");
         createIndex("millis", "date", "'2024-01-01'", "'2024-01-03'");
         createIndex("nanos", "date_nanos", "'2024-01-02'", "'2024-01-03T00:00:00.000000001Z'");
@@ -102,7 +112,13 @@ class SearchAfterIT {
                 "doubles",
                 "millis,nanos",
                 "floats,fractions",
-                "mixed,fractions"
+                "mixed,fractions",
+                "keywords,absent",
+                "unsigned",
+                "unsigned,longs",
+                "longs,doubles",
+                "longs,floats",
+                "millis,longs"
             })
     void continuesAfterEveryHit(String indices) {
         for (String options :
@@ -112,20 +128,23 @@ class SearchAfterIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"millis,boolean", "floats,boolean", "floats,long", "booleans,keyword", "longs,double", "floats,float"})
+    @CsvSource({
+        "floats,keyword",
+        "keywords,double",
+        "booleans,long",
+        "unsigned,long",
+        "millis,boolean",
+        "floats,boolean",
+        "floats,long",
+        "booleans,keyword",
+        "longs,double",
+        "floats,float"
+    })
     void continuesAlthoughUnmappedTypeDiffers(String index, String unmappedType) {
         for (String order : List.of("asc", "desc")) {
             assertEveryHitContinues(
                     index + ",absent", "'order':'%s','unmapped_type':'%s'".formatted(order, unmappedType));
         }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"floats,keyword,\"Infinity\"", "keywords,double,\"Infinity\"", "booleans,long,2147483647"})
-    void refusesMarkerThatUnmappedTypeContradicts(String index, String unmappedType, String value) {
-        assertThat(searchAfter(index + ",absent", "'unmapped_type':'" + unmappedType + "'", "[" + value + ",0]")
-                        .text())
-                .contains("set [unmapped_type]");
     }
 
     @ParameterizedTest
@@ -146,11 +165,7 @@ class SearchAfterIT {
         for (String missing : List.of("1", "0.1", "'1'", "true", "'2024-01-02'")) {
             for (String unmappedType : List.of("", "long", "float", "double", "boolean", "keyword", "date")) {
                 String options = "'missing':%s,'unmapped_type':'%s'".formatted(missing, unmappedType);
-                // A keyword in search_after gets status 400 on a shard that assumes another type.
-                boolean isContradictedKeyword =
-                        indices.equals("keywords") && !List.of("", "keyword").contains(unmappedType);
-                if (!isContradictedKeyword
-                        && searchAfter(indices + ",absent", options, "null").status() != 400) {
+                if (searchAfter(indices + ",absent", options, "null").status() != 400) {
                     assertEveryHitContinues(indices + ",absent", options);
                     acceptedCount++;
                 }
@@ -189,8 +204,33 @@ class SearchAfterIT {
     void refusesValuesWhosePositionIsUnknown() {
         assertThat(searchAfter("keywords", "", "[1,0]").text()).contains("must be a string");
         assertThat(searchAfter("nanos", "", "['1704153600000000000',0]").text()).contains("must be a JSON number");
-        assertThat(searchAfter("keywords,absent", "", "['Infinity',0]").text()).contains("set [unmapped_type]");
-        assertEveryHitContinues("keywords,absent", "'unmapped_type':'keyword'");
+        assertThat(searchAfter("keywords,longs", "", "null").text()).contains("incompatible types [long, string]");
+        assertThat(searchAfter("floats", "'_widen_floats':true", "null").text())
+                .contains("does not support [_widen_floats]");
+    }
+
+    @Test
+    void ordersDatesOfBothPrecisionsByTime() {
+        for (String options : List.of("", "'numeric_type':'date_nanos'", "'numeric_type':'date'")) {
+            assertEveryHitContinues("millis,nanos,centuries", options);
+        }
+        assertThat(searchAfter("millis,nanos,centuries", "", "null")
+                        .getJson()
+                        .at("/hits/hits")
+                        .findValuesAsText("value"))
+                .isSorted();
+    }
+
+    @Test
+    void convertsToTheNumericType() {
+        for (String type : List.of("long", "double")) {
+            assertEveryHitContinues("floats,mixed,absent", "'numeric_type':'" + type + "'");
+        }
+        assertThat(searchAfter("floats", "'numeric_type':'long'", "null")
+                        .getJson()
+                        .at("/hits/hits/0/sort/0")
+                        .toString())
+                .isEqualTo("0");
     }
 
     @Test

@@ -1,10 +1,14 @@
 package io.seqstore.search.query.sort;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +18,24 @@ public final class BatchHits {
     int documentBase;
     final int shardIndex;
 
-    public BatchHits(HitOrder order, int shardIndex, QueryContext context) {
-        this.columns =
-                order.keys().stream().map(key -> new SortColumn(key, context)).toArray(SortColumn[]::new);
+    public BatchHits(
+            HitOrder order,
+            int shardIndex,
+            QueryContext context,
+            Function<long[], List<StoredDocument>> documentLoader) {
+        this.columns = order.keys().stream()
+                .map(key -> new SortColumn(key, context, documentLoader))
+                .toArray(SortColumn[]::new);
         this.shardIndex = shardIndex;
+    }
+
+    /** Returns a hit that follows all documents with the values {@code searchAfter} in shards up to {@code lastShardIndex}. */
+    public Hit parseSearchAfter(List<JsonNode> searchAfter, int lastShardIndex) {
+        @Nullable TypedValue[] values = new TypedValue[columns.length];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = columns[index].parseSearchAfter(searchAfter.get(index));
+        }
+        return new Hit(lastShardIndex, Integer.MAX_VALUE, Float.NaN, values);
     }
 
     public void openSegment(LeafReaderContext segment) throws IOException {

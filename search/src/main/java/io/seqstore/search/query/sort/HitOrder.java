@@ -1,19 +1,14 @@
 package io.seqstore.search.query.sort;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
-import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.ValueType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The total order of a search's hits: by the sort keys, then by shard, then by document number. */
@@ -48,42 +43,8 @@ public record HitOrder(List<SortKey> keys) implements Comparator<Hit> {
         }
     }
 
-    /**
-     * Returns a copy of this order's {@code definition} under which all shards read a sort value alike, given the types that
-     * they reported in {@code fieldUses}, or null if they already do.
-     */
-    public @Nullable JsonNode resolveTypes(@Nullable JsonNode definition, FieldErrors fieldUses) {
-        if (keys.stream().allMatch(key -> selectTypeOptions(key, fieldUses).isEmpty())) {
-            return null;
-        }
-        ArrayNode resolved = Json.MAPPER.createArrayNode();
-        visitKeys(
-                definition,
-                (name, options) -> resolved.addObject()
-                        .set(
-                                name,
-                                options.deepCopy().setAll(selectTypeOptions(SortKey.parse(name, options), fieldUses))));
-        return resolved;
-    }
-
-    private static ObjectNode selectTypeOptions(SortKey key, FieldErrors fieldUses) {
-        List<ValueType> types = Stream.of(ValueType.values())
-                .filter(type -> fieldUses.hasValidUse(key.getTypeUse(type)))
-                .toList();
-        ObjectNode options = Json.MAPPER.createObjectNode();
-        // A float and a double can have the same shortest decimal, which search_after cannot distinguish.
-        if (!key.widensFloats() && types.contains(ValueType.FLOAT) && types.contains(ValueType.DOUBLE)) {
-            options.put(SortKey.WIDEN_FLOATS, "true");
-        }
-        if (fieldUses.hasValidUse(key.getAssumedTypeUse())
-                && !types.isEmpty()
-                && !(key.allowsUnmapped() && types.contains(key.unmappedType()))) {
-            ValueType type = types.getFirst();
-            options.put(
-                    "unmapped_type",
-                    type == ValueType.STRING ? "keyword" : type.name().toLowerCase(Locale.ROOT));
-        }
-        return options;
+    public boolean usesDocumentOrder() {
+        return keys.stream().anyMatch(SortKey::isDocumentOrder);
     }
 
     public boolean usesScores() {

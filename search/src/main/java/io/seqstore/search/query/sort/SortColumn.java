@@ -1,13 +1,23 @@
 package io.seqstore.search.query.sort;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.BytesRef;
@@ -26,44 +36,99 @@ final class SortColumn {
 
     private final Column column;
 
-    /** False for {@code _score} and {@code _index}, whose ranks do not come from a column. */
+    /** False for {@code _score}, {@code _index} and {@code _id}, whose ranks do not come from a column. */
     private final boolean hasStoredValues;
 
+    private final QueryContext context;
+    private final @Nullable IdReader ids;
+
+    /** The type of the key in the whole search, as far as this shard knows it. */
+    private final ValueType sortType;
+
+    private final SortValueFormat format;
     private final @Nullable TypedValue missingValue;
+    private boolean hasParsedValue;
     private long missingRank;
     private boolean hasSegmentValues;
 
-    SortColumn(SortKey key, QueryContext context) {
-        if (context.getView().getCatalog().getMapping().isHiddenByNesting(key.field())) {
+    SortColumn(SortKey key, QueryContext context, Function<long[], List<StoredDocument>> documentLoader) {
+        String field = key.getField();
+        if (context.getView().getCatalog().getMapping().isHiddenByNesting(field)) {
             throw StoreException.ofIllegalArgument(
-                    "sorting on [" + key.field() + "] requires the [nested] option, which is not supported");
+                    "sorting on [" + field + "] requires the [nested] option, which is not supported");
         }
-        SortValueFormat format = new SortValueFormat(key, context);
         this.key = key;
-        this.type = format.source.getType();
-        this.column = new Column(format.source);
-        this.hasStoredValues = !key.isScore() && !key.field().equals("_index");
-        this.missingValue = format.parseMissingOption();
-        if (type.isBinary() && format.source.isMapped() && !selectsExtreme()) {
-            throw StoreException.ofIllegalArgument("sort [mode] of [" + key.mode() + "] requires a numeric field, but ["
-                    + key.field() + "] is not one");
+        this.context = context;
+        this.ids = field.equals("_id") ? new IdReader(context, documentLoader) : null;
+        ValueSource source = ids != null
+                ? ValueSource.ofConstant(context, field, "")
+                : applyNumericType(ValueSource.resolve(context, field, key.resolveType(context.getFieldTypes())));
+        this.type = source.getType();
+        this.sortType = key.resolveType(context.getFieldTypes());
+        this.format = new SortValueFormat(key, source.getFormat().withType(sortType));
+        this.column = new Column(source.withAssumption(() -> {
+            if (hasParsedValue) {
+                assumeSortType();
+            }
+        }));
+        this.hasStoredValues = !key.isScore() && !field.equals("_index") && ids == null;
+        this.missingValue =
+                key.missingValue() == null ? null : parseValue(() -> format.parseMissingOption(context.getNowMillis()));
+        if (type.isBinary() && source.isMapped() && !selectsExtreme()) {
+            throw StoreException.ofIllegalArgument(
+                    "sort [mode] of [" + key.mode() + "] requires a numeric field, but [" + field + "] is not one");
         }
-        if (format.source.isMapped()) {
-            boolean isFloat = type.isFloatingPoint() && format.source.hasFloatFractions();
-            context.getFieldErrors().recordValidUse(key.getTypeUse(isFloat ? ValueType.FLOAT : type));
-        } else if (missingValue != null) {
-            context.getFieldErrors().recordValidUse(key.getAssumedTypeUse());
-        }
-        if (format.source.isMapped() || key.allowsUnmapped()) {
-            context.getFieldErrors().recordValidUse("sort by " + key.field());
-        } else if (context.getView().getField(key.field()) == null) {
+        if (source.isMapped() || key.unmappedType() != null) {
+            context.getFieldErrors().recordValidUse("sort by " + field);
+        } else {
             context.getFieldErrors()
                     .recordError(
-                            "sort by " + key.field(),
+                            "sort by " + field,
                             new StoreException(
                                     400,
                                     "query_shard_exception",
-                                    "No mapping found for [" + key.field() + "] in order to sort on"));
+                                    "No mapping found for [" + field + "] in order to sort on"));
+        }
+    }
+
+    /** Converts values only where {@code numeric_type} drops digits, and so makes ties. Others compare by magnitude. */
+    private ValueSource applyNumericType(ValueSource source) {
+        ValueType target = key.numericType();
+        ValueType stored = source.getType();
+        if (target == null || !source.isMapped()) {
+            return source;
+        }
+        if (!stored.isSortedAsNumber() && !(stored.isDate() && target.isDate())) {
+            throw StoreException.ofIllegalArgument("[numeric_type] of ["
+                    + target.name().toLowerCase(Locale.ROOT) + "] cannot convert field [" + key.name() + "]");
+        }
+        if (stored.isFloatingPoint() && target != ValueType.DOUBLE) {
+            return source.withType(ValueType.LONG);
+        }
+        return stored == ValueType.DATE_NANOS && target == ValueType.DATE ? source.withType(target) : source;
+    }
+
+    @Nullable
+    TypedValue parseSearchAfter(JsonNode value) {
+        return parseValue(() -> format.parseSearchAfter(value, context.getNowMillis()));
+    }
+
+    /** An error counts only if the coordinator does not repeat the query phase with another type. */
+    private @Nullable TypedValue parseValue(Supplier<@Nullable TypedValue> parser) {
+        hasParsedValue = true;
+        try {
+            TypedValue value = parser.get();
+            return value == null ? null : value.castIfExact(type);
+        } catch (StoreException error) {
+            assumeSortType();
+            context.getFieldErrors().recordError("value in the sort by " + key.name(), error);
+            return null;
+        }
+    }
+
+    private void assumeSortType() {
+        if (key.numericType() == null) {
+            context.getFieldTypes().assumeSortType(key.getField(), sortType);
         }
     }
 
@@ -73,6 +138,9 @@ final class SortColumn {
 
     void openSegment(LeafReaderContext segment) throws IOException {
         column.openSegment(segment);
+        if (ids != null) {
+            ids.openSegment(segment);
+        }
         missingRank = getRank(missingValue, 0);
         hasSegmentValues = column.hasValues();
     }
@@ -107,11 +175,25 @@ final class SortColumn {
         if (!hasValue[position]) {
             return key.compareValues(missingValue, value);
         }
+        if (value == null) {
+            return tiesWithMissing(position) ? 0 : key.missingFirst() ? 1 : -1;
+        }
         int comparison = Long.compare(ranks[position], valueRank);
-        if (type.isBinary() && value != null && valueRank < 0) {
+        if (type.isBinary() && valueRank < 0) {
             comparison = ranks[position] < ~valueRank ? -1 : 1;
         }
         return key.descending() ? -comparison : comparison;
+    }
+
+    /** In {@code search_after}, the extreme of a 64-bit type cannot be told from an absent value, so the two must tie. */
+    private boolean tiesWithMissing(int position) {
+        boolean ties = type.isInteger()
+                && type == sortType
+                && ranks[position] == (key.isMissingHighest() ? Long.MAX_VALUE : Long.MIN_VALUE);
+        if (ties) {
+            assumeSortType();
+        }
+        return ties;
     }
 
     /** Returns the bounds of the ranks of documents that have a value, if they are known. */
@@ -137,6 +219,9 @@ final class SortColumn {
     }
 
     void readRanks(DocumentBatch batch) throws IOException {
+        if (ids != null) {
+            ids.startBatch(batch);
+        }
         int valueCount = column.readValues(batch);
         Arrays.fill(hasValue, 0, batch.count, column.isDense());
         if (column.isDense()) {
@@ -180,23 +265,33 @@ final class SortColumn {
     }
 
     private long divideSum(int start, int end, int divisor) {
+        if (!type.isFloatingPoint()) {
+            // Half rounds up. Doubles would lose the low digits of nanoseconds.
+            BigDecimal origin = type.getOrigin();
+            BigDecimal sum = Arrays.stream(column.values, start, end)
+                    .mapToObj(value -> BigDecimal.valueOf(value).add(origin))
+                    .reduce(BigDecimal.ZERO, BigDecimal::add);
+            return ValueFormat.clampToLong(sum.add(BigDecimal.valueOf(divisor * 5L, 1))
+                    .divide(BigDecimal.valueOf(divisor), 0, RoundingMode.FLOOR)
+                    .subtract(origin));
+        }
         double result = Arrays.stream(column.values, start, end)
-                        .mapToDouble(value -> type.isFloatingPoint() ? type.toDouble(value) : (double) value)
+                        .mapToDouble(type::toDouble)
                         .sum()
                 / divisor;
-        return type.isFloatingPoint()
-                ? NumericUtils.doubleToSortableLong(type == ValueType.FLOAT ? (float) result : result)
-                : Math.round(result);
+        return NumericUtils.doubleToSortableLong(type == ValueType.FLOAT ? (float) result : result);
     }
 
     /** Returns the value of a document of the last batch. */
     @Nullable
     TypedValue getValue(int position) throws IOException {
+        if (ids != null) {
+            return TypedValue.ofBytes(type, ids.readId(position));
+        }
         if (!hasValue[position]) {
             return missingValue;
         }
-        // In search_after, the 64-bit extreme cannot be told from an absent value, so the two must tie.
-        if (type == ValueType.LONG && ranks[position] == resolveRank(null)) {
+        if (tiesWithMissing(position)) {
             return null;
         }
         return type.isBinary()

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueType;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,25 +17,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missingValue replaces an absent value; if null, such documents are first or last
  * @param mode selects one of a document's values: min, max, sum, avg or median
- * @param allowsUnmapped whether the search succeeds although no shard has the field
- * @param widensFloats whether floats are written and parsed as doubles; see {@link HitOrder#resolveTypes}
+ * @param unmappedType the type if no index has the field; null makes that an error
+ * @param numericType the type that the request gives to the sort values
  */
 public record SortKey(
-        String field,
+        String name,
         boolean descending,
         boolean missingFirst,
         @Nullable JsonNode missingValue,
         String mode,
-        boolean allowsUnmapped,
-        ValueType unmappedType,
-        @Nullable String datePattern,
-        boolean widensFloats) {
-    static final String WIDEN_FLOATS = "_widen_floats";
+        @Nullable ValueType unmappedType,
+        @Nullable ValueType numericType,
+        @Nullable String datePattern) {
+    public static final String SHARD_DOCUMENT = "_shard_doc";
     static final String SCORE = "_score";
 
     static SortKey parse(String name, JsonNode definition) {
         JsonFields fields = new JsonFields("sort", definition);
-        if (Set.of("_script", "_geo_distance", "_shard_doc").contains(name)) {
+        if (Set.of("_script", "_geo_distance").contains(name)) {
             throw JsonFields.createError("[sort] does not support [" + name + "]");
         }
         boolean isScore = name.equals(SCORE);
@@ -42,55 +43,52 @@ public record SortKey(
                         : fields.getChoice("order", "asc", "desc"))
                 .equals("desc");
         String missing = fields.getString("missing", "_last");
-        String unmappedType = fields.getString("unmapped_type", "");
-        // The sequence number is the indexing order, and is the same on every copy.
+        String unmappedType = isScore ? "float" : fields.getString("unmapped_type", "");
         SortKey key = new SortKey(
-                name.equals("_doc") ? "_seq_no" : name,
+                name,
                 descending,
                 missing.equals("_first"),
                 missing.equals("_first") || missing.equals("_last") ? null : fields.getScalar("missing"),
                 fields.getChoice(
                         "mode", descending ? "max" : "min", descending ? "min" : "max", "sum", "avg", "median"),
-                isScore || !unmappedType.isEmpty(),
-                unmappedType.isEmpty()
-                        ? ValueType.STRING
-                        : FieldFormat.ofField(new SearchField(FieldCatalog.createField(name, unmappedType)))
-                                .type(),
-                fields.getString("format"),
-                fields.getChoice(WIDEN_FLOATS, "false", "true").equals("true"));
+                unmappedType.isEmpty() ? null : parseType(unmappedType),
+                fields.getNode("numeric_type") == null
+                        ? null
+                        : parseType(fields.getChoice("numeric_type", "long", "double", "date", "date_nanos")),
+                fields.getString("format"));
         fields.rejectUnreadKeys();
         return key;
     }
 
+    private static ValueType parseType(String typeName) {
+        return FieldFormat.ofField(new SearchField(FieldCatalog.createField("sort", typeName)))
+                .type();
+    }
+
     public boolean isScore() {
-        return field.equals(SCORE);
+        return name.equals(SCORE);
     }
 
-    /** Names the field use by which a shard reports the type of its values. */
-    String getTypeUse(ValueType type) {
-        return type + " sort by " + field;
+    /** Returns whether the key is the indexing order; see {@link DocumentPositions}. */
+    public boolean isDocumentOrder() {
+        return name.equals("_doc") || name.equals(SHARD_DOCUMENT);
     }
 
-    /** Names the field use by which a shard without the field reports that it parsed {@link #missingValue}. */
-    String getAssumedTypeUse() {
-        return "untyped sort by " + field;
+    String getField() {
+        return isDocumentOrder() ? "_seq_no" : name;
+    }
+
+    /** Returns the type in which responses show the sort values, and in which requests give them. */
+    ValueType resolveType(FieldTypes types) {
+        ValueType type = numericType != null ? numericType : types.findSortType(getField());
+        return type != null ? type : Objects.requireNonNullElse(unmappedType, ValueType.STRING);
     }
 
     boolean isMissingHighest() {
         return missingFirst == descending;
     }
 
-    /**
-     * Without a format, milliseconds and nanoseconds are both plain numbers in {@code search_after}, so they are ordered as
-     * plain numbers, as in Elasticsearch.
-     */
-    private @Nullable TypedValue toComparedValue(@Nullable TypedValue value) {
-        return value != null && value.type() == ValueType.DATE_NANOS && datePattern == null
-                ? TypedValue.ofNumber(ValueType.DATE, value.number())
-                : value;
-    }
-
     int compareValues(@Nullable TypedValue left, @Nullable TypedValue right) {
-        return TypedValue.compareOptional(toComparedValue(left), toComparedValue(right), descending, missingFirst);
+        return TypedValue.compareOptional(left, right, descending, missingFirst);
     }
 }

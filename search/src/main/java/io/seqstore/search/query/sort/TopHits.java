@@ -2,11 +2,8 @@ package io.seqstore.search.query.sort;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.TypedValue;
 import java.io.IOException;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -31,35 +28,24 @@ public final class TopHits {
     private long maximumRank;
 
     /**
-     * @param after only later hits are collected; {@code searchAfter}, if not empty, replaces it
+     * @param after only later hits are collected
      * @param bottom only earlier hits are collected, because other shards already have enough
      */
     public TopHits(
             HitOrder order,
             int capacity,
-            int shardIndex,
-            QueryContext context,
-            List<JsonNode> searchAfter,
+            BatchHits batchHits,
+            SearchTask task,
             @Nullable Hit after,
             @Nullable Hit bottom) {
-        this.batchHits = new BatchHits(order, shardIndex, context);
+        this.batchHits = batchHits;
         this.columns = batchHits.columns;
         this.order = order;
         this.capacity = capacity;
-
         this.queue = new PriorityQueue<>(order.reversed());
-        this.task = context.getTask();
-        Hit afterHit = searchAfter.isEmpty() ? after : parseSearchAfter(searchAfter, context);
-        this.after = afterHit == null ? null : new HitBound(afterHit, batchHits);
+        this.task = task;
+        this.after = after == null ? null : new HitBound(after, batchHits);
         this.bottom = bottom == null ? null : new HitBound(bottom, batchHits);
-    }
-
-    private Hit parseSearchAfter(List<JsonNode> searchAfter, QueryContext context) {
-        @Nullable TypedValue[] values = new TypedValue[columns.length];
-        for (int index = 0; index < values.length; index++) {
-            values[index] = new SortValueFormat(columns[index].key, context).parseSearchAfter(searchAfter.get(index));
-        }
-        return new Hit(Integer.MAX_VALUE, 0, Float.NaN, values);
     }
 
     void openSegment(LeafReaderContext segment) throws IOException {

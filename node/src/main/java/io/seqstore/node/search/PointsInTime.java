@@ -1,0 +1,120 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.read.Preference;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.DocumentPositions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens and closes points in time, as the coordinator and as a data node. Thread-safe. */
+public final class PointsInTime {
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Peers peers;
+    private final SearchContexts contexts;
+    private final int maxCount;
+
+    /** @param maxCount of the contexts that points in time may hold on this node */
+    PointsInTime(Peers peers, ShardRunner runner, int maxCount) {
+        this.peers = peers;
+        this.contexts = runner.contexts();
+        this.maxCount = maxCount;
+        SearchMessage.OPEN_POINT_IN_TIME.registerHandler(
+                peers,
+                message -> runner.handleRequest(
+                        message, (payload, _) -> new OpenOperation(Duration.ofMillis(payload.readVarLong()))));
+        SearchMessage.CLOSE_POINT_IN_TIME.registerHandler(peers, message -> {
+            WireReader payload = message.getPayload();
+            message.respond(new WireWriter()
+                    .writeVarInt(
+                            contexts.removePointInTime(payload.readLong(), payload.readList(ShardTarget::readFrom))));
+        });
+    }
+
+    /** Takes a view of one copy of each shard that {@code request} selects. Blocks. */
+    public PointInTime openPointInTime(SearchRequest request, Duration keepAlive, SearchTask task)
+            throws InterruptedException {
+        Scrolls.validateKeepAlive("keep_alive", keepAlive);
+        Preference preference = Preference.parse(request.preference(), peers.getLocalNodeName());
+        List<ShardId> shards = request.selectShards(preference).stream()
+                .sorted(DocumentPositions.SHARD_ORDER)
+                .toList();
+        Map<Integer, RemoteContext> contextsByShardIndex = new TreeMap<>();
+        Set<RemoteContext> unusedContexts = new HashSet<>();
+        ShardFanOut fanOut =
+                new ShardFanOut(
+                        peers, task, SearchMessage.OPEN_POINT_IN_TIME, preference, false, task.getRemainingTime()) {
+                    @Override
+                    void writeRequest(String nodeName, long contextId, WireWriter writer) {
+                        unusedContexts.add(new RemoteContext(nodeName, contextId));
+                        writer.writeVarLong(keepAlive.toMillis());
+                    }
+
+                    @Override
+                    void readResponse(String nodeName, long contextId, List<ShardTarget> targets, WireReader reader) {
+                        targets.forEach(target ->
+                                contextsByShardIndex.put(target.shardIndex(), new RemoteContext(nodeName, contextId)));
+                    }
+                };
+        try {
+            fanOut.addTargets(ShardTarget.numberShards(shards));
+            List<ShardFailure> failures = fanOut.awaitResponses();
+            if (contextsByShardIndex.size() < shards.size()) {
+                throw failures.isEmpty()
+                        ? StoreException.ofUnavailableShard("an index was deleted while the point in time was opened")
+                        : failures.getFirst().error();
+            }
+            contextsByShardIndex.values().forEach(unusedContexts::remove);
+            return new PointInTime(shards, List.copyOf(contextsByShardIndex.values()));
+        } finally {
+            unusedContexts.forEach(context -> context.sendRelease(peers));
+        }
+    }
+
+    /** Returns the number of views that were open. Those on an absent node expire. Blocks. */
+    public int closePointInTime(PointInTime pointInTime) {
+        List<CompletableFuture<WireReader>> responses = new ArrayList<>();
+        pointInTime.groupTargets().forEach((context, targets) -> {
+            if (peers.isReachable(context.nodeName())) {
+                responses.add(SearchMessage.CLOSE_POINT_IN_TIME.sendRequest(
+                        peers,
+                        context.nodeName(),
+                        new WireWriter().writeLong(context.contextId()).writeCollection(targets, ShardTarget::writeTo),
+                        CLOSE_TIMEOUT));
+            }
+        });
+        return responses.stream()
+                .mapToInt(response -> response.join().readVarInt())
+                .sum();
+    }
+
+    private final class OpenOperation implements ShardRunner.ShardOperation {
+        private final Duration keepAlive;
+
+        OpenOperation(Duration keepAlive) {
+            this.keepAlive = keepAlive;
+        }
+
+        @Override
+        public void processShard(int shardIndex, ShardView shard) {
+            // The context keeps the view that the runner has opened.
+        }
+
+        @Override
+        public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+            contexts.retainAsPointInTime(context, keepAlive, maxCount);
+            return CompletableFuture.completedFuture(response);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.seqstore.search.query;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The types of the fields that one search sorts or aggregates on. Indices can map a field differently, or lack it, and no
+ * node knows all their types in advance. So each shard reports the types that it has, and any type that it had to assume
+ * for the whole search. The coordinator repeats the query phase, with the types found, if an assumption was wrong. Not
+ * thread-safe.
+ */
+public final class FieldTypes {
+    private static final ValueType[] TYPES = ValueType.values();
+
+    /** @param format null if only the {@link #findSortType sort type} was assumed */
+    private record Assumption(
+            String field, ValueType type, @Nullable FieldFormat format) {}
+
+    private final Map<String, Set<FieldFormat>> formatsByField = new HashMap<>();
+    private final Set<Assumption> assumptions = new HashSet<>();
+    private final Set<String> incompleteFields = new TreeSet<>();
+
+    /** Returns the types, without assumptions: the start of the next query phase. */
+    public FieldTypes copyFormats() {
+        FieldTypes copy = new FieldTypes();
+        formatsByField.forEach((field, formats) -> copy.formatsByField.put(field, new HashSet<>(formats)));
+        return copy;
+    }
+
+    void recordFormat(String field, FieldFormat format) {
+        formatsByField.computeIfAbsent(field, _ -> new HashSet<>()).add(format);
+    }
+
+    /** Records that {@code field} has values of a further type, which sorts and aggregations cannot read. */
+    void recordIncompleteField(String field) {
+        incompleteFields.add(field);
+    }
+
+    /** Records that a result is valid only if {@link #findFormat} finally returns {@code format}, or null. */
+    public void assumeFormat(String field, FieldFormat format) {
+        assumptions.add(new Assumption(field, format.type(), format));
+    }
+
+    /** Records that a result is valid only if {@link #findSortType} finally returns {@code type}, or null. */
+    public void assumeSortType(String field, ValueType type) {
+        assumptions.add(new Assumption(field, type, null));
+    }
+
+    public boolean hasWrongAssumption() {
+        return assumptions.stream()
+                .filter(assumption -> formatsByField.containsKey(assumption.field))
+                .anyMatch(assumption -> assumption.format == null
+                        ? assumption.type != findSortType(assumption.field)
+                        : !assumption.format.equals(findFormat(assumption.field)));
+    }
+
+    /** Returns the format in which aggregations show the field, or null if no index has it. */
+    public @Nullable FieldFormat findFormat(String field) {
+        return formatsByField.getOrDefault(field, Set.of()).stream()
+                .max(FieldFormat.ORDER)
+                .orElse(null);
+    }
+
+    /** Returns the type that can show every value of the field, or null if no index has it. Throws status 400 if there is none. */
+    public @Nullable ValueType findSortType(String field) {
+        Set<ValueType> types = EnumSet.noneOf(ValueType.class);
+        formatsByField.getOrDefault(field, Set.of()).forEach(format -> types.add(format.type()));
+        if (types.size() <= 1) {
+            return types.stream().findAny().orElse(null);
+        }
+        if (types.stream().allMatch(ValueType::isDate)) {
+            return ValueType.DATE_NANOS;
+        }
+        if (types.stream().allMatch(ValueType::isSortedAsNumber)) {
+            return types.equals(EnumSet.of(ValueType.LONG, ValueType.DATE)) ? ValueType.LONG : ValueType.DOUBLE;
+        }
+        throw StoreException.ofIllegalArgument(
+                "Can't sort on field [" + field + "]; the field has the incompatible types "
+                        + types.toString().toLowerCase(Locale.ROOT) + " across indices");
+    }
+
+    public List<String> listWarnings() {
+        return incompleteFields.stream()
+                .map(
+                        field -> "field [" + field
+                                + "] also has values that do not fit its type; queries find them, but sorts and aggregations omit them")
+                .toList();
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeCollection(
+                        formatsByField.entrySet(),
+                        (entry, output) -> output.writeString(entry.getKey())
+                                .writeCollection(entry.getValue(), FieldFormat::writeTo))
+                .writeCollection(incompleteFields, (field, output) -> output.writeString(field))
+                .writeCollection(assumptions, (assumption, output) -> {
+                    output.writeString(assumption.field)
+                            .writeEnum(assumption.type)
+                            .writeBoolean(assumption.format != null);
+                    if (assumption.format != null) {
+                        assumption.format.writeTo(output);
+                    }
+                });
+    }
+
+    public void mergeFrom(WireReader reader) {
+        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+            String field = reader.readString();
+            reader.readList(FieldFormat::readFrom).forEach(format -> recordFormat(field, format));
+        }
+        incompleteFields.addAll(reader.readList(WireReader::readString));
+        assumptions.addAll(reader.readList(input -> new Assumption(
+                input.readString(), input.readEnum(TYPES), input.readBoolean() ? FieldFormat.readFrom(input) : null)));
+    }
+}

@@ -26,8 +26,6 @@ final class MetadataConverter {
     /** Makes the nodes decide the dynamic field types of an index from the lists that its shards kept. */
     private static final String UNDECIDED_FIELDS_JSON = "{\"upgrading\":true}";
 
-    private static final Release RELEASE = new Release("0.1.0", 0, 0);
-
     private MetadataConverter() {}
 
     static MetadataDelta convertDelta(io.seqstore.migration.v1.MetadataDelta delta) {
@@ -65,7 +63,7 @@ final class MetadataConverter {
                         descriptor.httpEndpoint(),
                         descriptor.hasControllerRole(),
                         descriptor.hasDataRole(),
-                        RELEASE),
+                        Release.V0_1_0),
                 node.incarnation(),
                 node.oldestTrustedIncarnation(),
                 node.incarnation() + 1, // The release kept no evidence that a disk is complete.

@@ -2,6 +2,7 @@ package io.seqstore.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.BlockCodec;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -27,6 +28,7 @@ import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageSettings;
 import io.seqstore.storage.io.DirectoryLock;
+import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.transport.Transport;
 import io.seqstore.transport.TransportTls;
 import java.io.IOException;
@@ -75,8 +77,11 @@ public final class Node implements AutoCloseable {
         this.settings = settings;
         this.resources = resources;
         resources.push(DirectoryLock.acquire(settings.get(NodeSettings.PATH_DATA)));
+        var levelFile = new FeatureLevelFile(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), Release.CURRENT);
         transport = Transport.start(settings, tls);
         resources.push(transport);
+        var levelTracker = new FeatureLevelTracker(levelFile, transport, fatalFailure::complete);
+        resources.push(levelTracker);
         if (settings.get(NodeSettings.NODE_ROLES).contains("controller")) {
             ControllerMigration.migrateDirectory(settings, transport.getLocalAddress());
             ControllerServer server = ControllerServer.start(settings, transport);
@@ -87,6 +92,7 @@ public final class Node implements AutoCloseable {
         controller = ControllerClient.start(settings, transport);
         resources.push(controller);
         controller.getEviction().thenAccept(fatalFailure::complete);
+        controller.addListener((metadata, _) -> levelTracker.observeMetadata(metadata));
 
         Peers peers = new Peers(getName(), transport, controller::getMetadata);
         shards = new ShardRuntime(settings, peers, controller);

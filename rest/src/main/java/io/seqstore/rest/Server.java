@@ -13,6 +13,7 @@ import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.rest.allocation.AllocationEndpoints;
 import io.seqstore.rest.cat.CatEndpoints;
+import io.seqstore.rest.cluster.FeatureLevelEndpoints;
 import io.seqstore.rest.cluster.HealthEndpoint;
 import io.seqstore.rest.cluster.InfoEndpoints;
 import io.seqstore.rest.cluster.NodeStatistics;
@@ -110,6 +111,7 @@ public final class Server implements AutoCloseable {
         HealthEndpoint health = new HealthEndpoint(
                 node.getSettings().get(NodeSettings.CLUSTER_NAME), metadataAccess, this::waitForMembership);
         health.register(router);
+        FeatureLevelEndpoints.register(router, node.getController());
         AllocationEndpoints.register(router, node.getController(), node.getAdminService());
         new WriteEndpoints(
                         catalog,

@@ -47,6 +47,9 @@ public final class IndexSettings {
             TOTAL_FIELDS_LIMIT,
             HIDDEN);
 
+    /** The feature level that introduced each setting, if it is above the first. */
+    private static final Map<String, Integer> FEATURE_LEVELS = Map.of();
+
     private static final String PREFIX = "index.";
 
     /** Elasticsearch settings that are stored without validation. */
@@ -106,6 +109,18 @@ public final class IndexSettings {
     /** Accepts whatever an earlier release has accepted. */
     public static IndexSettings ofStoredValues(SortedMap<String, String> values) {
         return new IndexSettings(values);
+    }
+
+    /** Throws a status 400 error if a setting needs a higher feature level than the cluster has. */
+    public IndexSettings requireFeatureLevel(ClusterMetadata metadata) {
+        int clusterLevel = FeatureLevels.getClusterLevel(metadata);
+        FEATURE_LEVELS.forEach((key, level) -> {
+            if (level > clusterLevel && values.containsKey(key)) {
+                throw StoreException.ofIllegalArgument("setting [" + key + "] needs feature level " + level
+                        + ", but the cluster is at level " + clusterLevel + "; finalize the upgrade first");
+            }
+        });
+        return this;
     }
 
     public static String normalizeKey(String key) {

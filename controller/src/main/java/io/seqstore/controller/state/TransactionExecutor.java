@@ -76,8 +76,7 @@ final class TransactionExecutor {
                 indices.add(index);
                 index.getShardIds().forEach(shardId -> shards.add(ShardMetadata.createUnassigned(shardId)));
             }
-            case MetadataChange.UpdateSettings update ->
-                indices.add(updateSettings(metadata.getIndex(update.indexId()), update));
+            case MetadataChange.UpdateSettings update -> indices.add(updateSettings(metadata, update));
             case MetadataChange.PutMapping put -> indices.add(addMapping(metadata.getIndex(put.indexId()), put));
             case MetadataChange.DeleteIndex delete -> {
                 deletedIndexIds.add(metadata.getIndex(delete.indexId()).indexId());
@@ -111,7 +110,7 @@ final class TransactionExecutor {
 
     private IndexMetadata createIndex(ClusterMetadata metadata, MetadataChange.CreateIndex create, long nowMillis) {
         requireIndexAbsent(metadata, create.name());
-        IndexSettings settings = IndexSettings.parse(create.settings());
+        IndexSettings settings = IndexSettings.parse(create.settings()).requireFeatureLevel(metadata);
         long dataNodeCount = metadata.getNodes().stream()
                 .filter(node -> node.descriptor().hasDataRole())
                 .count();
@@ -133,11 +132,12 @@ final class TransactionExecutor {
                 List.of(MappingVersion.of(create.mappingJson(), settings)));
     }
 
-    private static IndexMetadata updateSettings(IndexMetadata index, MetadataChange.UpdateSettings update) {
+    private static IndexMetadata updateSettings(ClusterMetadata metadata, MetadataChange.UpdateSettings update) {
+        IndexMetadata index = metadata.getIndex(update.indexId());
         Map<String, String> values = new TreeMap<>(index.settings().getValues());
         update.removedKeys().forEach(key -> values.remove(IndexSettings.normalizeKey(key)));
         new TreeMap<>(update.values()).forEach((key, value) -> values.put(IndexSettings.normalizeKey(key), value));
-        IndexSettings settings = IndexSettings.parse(values);
+        IndexSettings settings = IndexSettings.parse(values).requireFeatureLevel(metadata);
         if (settings.getShardCount() != index.getShardCount()) {
             throw StoreException.ofIllegalArgument(
                     "final setting [index.number_of_shards] of index [" + index.name() + "] cannot be updated");

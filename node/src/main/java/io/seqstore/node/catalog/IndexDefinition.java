@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.replication.primary.AliasFence;
@@ -122,8 +123,8 @@ public record IndexDefinition(
         return withOverrides(new IndexDefinition(Map.of(key, value.toString()), List.of(), Map.of()));
     }
 
-    void validate() {
-        IndexSettings.parse(settings);
+    void validate(ClusterMetadata metadata) {
+        IndexSettings.parse(settings).requireFeatureLevel(metadata);
         Mapping.compose(mappings);
     }
 }

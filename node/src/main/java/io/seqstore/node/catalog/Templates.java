@@ -71,7 +71,7 @@ public final class Templates {
         fields.getChoice("allow_auto_create", "true");
         fields.ignoreKeys("template", "ignore_missing_component_templates", "version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
-        composeTemplate(body, COMPONENTS.getValues(metadata)).validate();
+        composeTemplate(body, COMPONENTS.getValues(metadata)).validate(metadata);
         COMPOSABLE.getValues(metadata).forEach((otherName, other) -> {
             if (!otherName.equals(name)
                     && other.path("priority").asLong() == priority
@@ -88,23 +88,23 @@ public final class Templates {
     /** Validates a component template, alone and in the templates that use it, and returns the JSON to store. */
     public static JsonNode prepareComponent(ClusterMetadata metadata, String name, ObjectNode body) {
         JsonFields fields = new JsonFields("component_template", body);
-        IndexDefinition.parse("template", fields.requireNode("template")).validate();
+        IndexDefinition.parse("template", fields.requireNode("template")).validate(metadata);
         fields.ignoreKeys("version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
         Map<String, JsonNode> components = COMPONENTS.getValues(metadata);
         components.put(name, body);
         for (String user : listComponentUsers(metadata, name)) {
             composeTemplate(requireNonNull(COMPOSABLE.findValue(metadata, user)), components)
-                    .validate();
+                    .validate(metadata);
         }
         return body;
     }
 
     /** Validates a legacy template and returns the JSON to store. */
-    public static JsonNode prepareLegacy(ObjectNode body) {
+    public static JsonNode prepareLegacy(ClusterMetadata metadata, ObjectNode body) {
         JsonFields fields = new JsonFields("template", body);
         normalizePatterns(fields, body);
-        IndexDefinition.readFrom(fields).validate();
+        IndexDefinition.readFrom(fields).validate(metadata);
         body.put("order", fields.getInt("order", 0, Integer.MIN_VALUE));
         List.of("settings", "mappings", "aliases").forEach(body::withObjectProperty);
         fields.ignoreKeys("version");

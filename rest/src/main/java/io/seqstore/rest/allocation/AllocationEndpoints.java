@@ -15,7 +15,6 @@ import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
-import io.seqstore.rest.cluster.FeatureLevelEndpoints;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -40,7 +39,6 @@ public final class AllocationEndpoints {
     }
 
     public static void register(Router router, ControllerClient controller, AdminService admin) {
-        FeatureLevelEndpoints.register(router, controller);
         var endpoints = new AllocationEndpoints(controller, admin);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET,POST", "/_cluster/allocation/explain")
                 .acceptParameters("include_yes_decisions")

@@ -72,7 +72,9 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                     .put("version", node.getSettings().get(InfoEndpoints.COMPATIBLE_VERSION));
             info.putObject("http")
                     .put("publish_address", member.descriptor().httpEndpoint().toString());
-
+            info.set(
+                    "seqstore",
+                    FeatureLevelEndpoints.renderRelease(member.descriptor().release()));
             details.put(member.name(), info);
         }
         return renderNodes(nodes, details, List.of());

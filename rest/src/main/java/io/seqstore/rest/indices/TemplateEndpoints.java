@@ -62,7 +62,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
                 "/_template",
                 new Resource(
                         Templates.LEGACY,
-                        (metadata, name, body) -> Templates.prepareLegacy(body),
+                        (metadata, name, body) -> Templates.prepareLegacy(metadata, body),
                         (metadata, name) -> List.of(),
                         Json.MAPPER::valueToTree));
         addRoutes(

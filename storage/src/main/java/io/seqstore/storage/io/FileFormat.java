@@ -27,6 +27,8 @@ public enum FileFormat {
     SNAPSHOT("SQSN", 1),
     SNAPSHOT_INCREMENT("SQIN", 1),
     RAFT_LOG("SQRL", 1),
+    /** Every release must be able to read it, so its version never changes. */
+    FEATURE_LEVEL("SQFL", 1),
     CLUSTER_STATE("SCTL", 1);
 
     public static final int HEADER_BYTES = 8;

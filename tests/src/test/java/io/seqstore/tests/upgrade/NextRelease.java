@@ -1,0 +1,85 @@
+package io.seqstore.tests.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Release;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.tools.ToolProvider;
+
+/**
+ * Builds a following release by compiling patched sources. It has another placement rule and a new message field, and from
+ * feature level 2 a new index setting and a new manifest format.
+ */
+public final class NextRelease {
+    public static final Release RELEASE = new Release("99.0.0", 1, 2);
+    public static final String SETTING_KEY = "index.archive_after";
+
+    private static final String NEW_CODE = NextReleaseCode.class.getName();
+
+    private NextRelease() {}
+
+    /** Returns the class path of the build. */
+    public static String compileBuild(Path directory) throws IOException {
+        String classPath = System.getProperty("java.class.path");
+        List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", directory.toString()));
+        arguments.add(patchSource(
+                directory,
+                "common/Release",
+                "CURRENT = new Release(\"" + Release.CURRENT.version() + "\", 1, 1)",
+                "CURRENT = new Release(\"" + RELEASE.version() + "\", 1, 2)"));
+        arguments.add(patchSource(directory, "controller/allocation/NodeSelector", " * 31L", " * 37L"));
+        arguments.add(patchSource(
+                directory,
+                "common/metadata/IndexSettings",
+                " ALL = List.of(",
+                " ALL = List.of(Setting.ofDuration(\"" + SETTING_KEY + "\", \"-1\"),",
+                "FEATURE_LEVELS = Map.of()",
+                "FEATURE_LEVELS = Map.of(\"" + SETTING_KEY + "\", 2)"));
+        arguments.add(patchSource(
+                directory,
+                "replication/message/ShardMessage",
+                "reader.readRecord(ShardMessage::readFields)",
+                "reader.readRecord(fields -> " + NEW_CODE + ".readMessageField(readFields(fields), fields))",
+                "PayloadCodec.writePayload(payload, writer);",
+                "PayloadCodec.writePayload(payload, writer); " + NEW_CODE + ".writeMessageField(writer);"));
+        arguments.add(patchSource(
+                directory,
+                "storage/io/FileFormat",
+                "writeAtomically(path, encodeContent(bodyEncoder))",
+                "writeAtomically(path, this == MANIFEST ? " + NEW_CODE
+                        + ".encodeManifest(encodeContent(bodyEncoder)) : encodeContent(bodyEncoder))",
+                "decodeContent(byte[] bytes, Path path) throws IOException {",
+                "decodeContent(byte[] bytes, Path path) throws IOException { bytes = " + NEW_CODE
+                        + ".decodeManifest(bytes);"));
+        arguments.add(patchSource(
+                directory,
+                "node/FeatureLevelTracker",
+                "this.file = file;",
+                "this.file = file; " + NEW_CODE + ".setDirectoryLevel(file::getLevel);"));
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new)))
+                .as("the exit status of the compiler")
+                .isZero();
+        return directory + File.pathSeparator + classPath;
+    }
+
+    /** {@code replacements} alternates original and new text. Returns the path of the patched file. */
+    private static String patchSource(Path directory, String className, String... replacements) throws IOException {
+        Path original = Path.of(
+                System.getProperty("seqstore.home"),
+                className.substring(0, className.indexOf('/')),
+                "src/main/java/io/seqstore",
+                className + ".java");
+        String source = Files.readString(original);
+        for (int index = 0; index < replacements.length; index += 2) {
+            assertThat(source).as("the source of %s", className).containsOnlyOnce(replacements[index]);
+            source = source.replace(replacements[index], replacements[index + 1]);
+        }
+        return Files.writeString(directory.resolve(original.getFileName()), source)
+                .toString();
+    }
+}

@@ -37,7 +37,7 @@ groups:
         for: 0s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses writes because its disk is at the flood-stage watermark."
+          summary: "{{ $labels.instance }} takes no writes because its disk is at the flood-stage watermark."
       - alert: SeqstoreWritesFailing
         expr: rate(seqstore_ingest_failures_total[5m]) > 0.01 * rate(seqstore_ingest_documents_total[5m])
         for: 5m

@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -80,6 +81,7 @@ public final class ControllerClient implements AutoCloseable {
     private volatile LongSupplier durableLogPosition = () -> 0;
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
+    private volatile BooleanSupplier floodStage = () -> false;
     private volatile long incarnation;
     private volatile boolean stopping;
 
@@ -189,6 +191,11 @@ public final class ControllerClient implements AutoCloseable {
     /** Supplies the nodes to which this node's links are slow or broken, for allocation. */
     public void setImpairedPeers(Supplier<Set<String>> nodeNames) {
         impairedPeers = nodeNames;
+    }
+
+    /** Supplies whether this node's disk is at its flood-stage watermark. */
+    public void setFloodStage(BooleanSupplier atFloodStage) {
+        floodStage = atFloodStage;
     }
 
     /** Returns the first metadata that satisfies {@code condition}, or fails with {@link TimeoutException}. */
@@ -313,6 +320,7 @@ public final class ControllerClient implements AutoCloseable {
             if (leader != null && !stopping) {
                 var usage = new NodeUsage(
                         ports.readDiskUsedFraction(),
+                        floodStage.getAsBoolean(),
                         usageSampler.sampleWriteRates(writeCounters.get(), ports.getMonotonicMillis()),
                         impairedPeers.get());
                 network.send(leader, MessageTypes.REPORT_USAGE, usage.encode());

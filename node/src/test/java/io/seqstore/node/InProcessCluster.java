@@ -60,10 +60,22 @@ final class InProcessCluster implements AutoCloseable {
 
     /** Returns once every node sees three in-sync copies of each shard. */
     IndexMetadata createIndex(String name, int shardCount) {
+        return createIndex(name, shardCount, 2);
+    }
+
+    IndexMetadata createIndex(String name, int shardCount, int minInSyncCopies) {
         IndexMetadata index = nodes.getFirst()
                 .getController()
                 .executeTransaction(List.of(new MetadataChange.CreateIndex(
-                        name, Map.of("number_of_shards", String.valueOf(shardCount), "number_of_replicas", "2"), "{}")))
+                        name,
+                        Map.of(
+                                "number_of_shards",
+                                String.valueOf(shardCount),
+                                "number_of_replicas",
+                                "2",
+                                "min_in_sync_copies",
+                                String.valueOf(minInSyncCopies)),
+                        "{}")))
                 .join()
                 .getIndex(name);
         for (Node node : nodes) {

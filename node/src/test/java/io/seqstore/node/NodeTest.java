@@ -227,10 +227,10 @@ class NodeTest {
     }
 
     @Test
-    void refusesWritesWhileAnyCopyIsAtFloodStage(@TempDir Path directory) throws Exception {
+    void refusesWritesWhileARequiredCopyIsAtFloodStage(@TempDir Path directory) throws Exception {
         try (InProcessCluster fullCluster =
                 new InProcessCluster(directory, Map.of("disk.flood_stage.free_bytes", "1000pb"))) {
-            IndexMetadata index = fullCluster.createIndex("full", 3);
+            IndexMetadata index = fullCluster.createIndex("full", 3, 3);
             Node coordinator = fullCluster.getNodes().getFirst();
             // A barrier on each shard makes its primary hear from the full node.
             coordinator.getAdminService().verifyIndices(List.of(index)).join();

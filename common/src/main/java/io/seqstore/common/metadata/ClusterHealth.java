@@ -22,7 +22,7 @@ public record ClusterHealth(
 
     /** In order of severity. */
     public enum Status {
-        /** Every copy is in sync. */
+        /** Every copy is in sync, and none is on a disk at the flood stage. */
         GREEN,
         /** Every shard accepts writes. */
         YELLOW,
@@ -46,10 +46,12 @@ public record ClusterHealth(
         int startedCount = 0;
         int recoveringCount = 0;
         int absentCount = 0;
+        int floodStageCount = 0;
         for (AssignedCopy copy : shard.assignedCopies()) {
             NodeMetadata node = metadata.findNode(copy.nodeName());
             if (ClusterMetadata.isCopyStarted(shard, node)) {
                 startedCount++;
+                floodStageCount += node != null && node.isAtFloodStage() ? 1 : 0;
             } else if (node != null && node.isLive()) {
                 recoveringCount++;
             } else {
@@ -60,7 +62,7 @@ public record ClusterHealth(
         int activeCount = Math.min(startedCount, settings.getCopyCount());
         int initializingCount = Math.min(recoveringCount, settings.getCopyCount() - activeCount);
         int unassignedCount = settings.getCopyCount() - activeCount - initializingCount;
-        Status status = activeCount == settings.getCopyCount() ? Status.GREEN : Status.YELLOW;
+        Status status = startedCount - floodStageCount >= settings.getCopyCount() ? Status.GREEN : Status.YELLOW;
         return new ClusterHealth(
                 refusesWrites(metadata, shard) ? Status.RED : status,
                 hasPrimary ? 1 : 0,
@@ -71,12 +73,13 @@ public record ClusterHealth(
                 Math.min(unassignedCount, absentCount));
     }
 
-    /** Returns whether the shard has no started primary, fewer than {@code index.min_in_sync_copies} started copies, or an eligible copy. */
+    /** Returns whether the shard has no started primary, fewer than {@code index.min_in_sync_copies} started copies with disk space, or an eligible copy. */
     public static boolean refusesWrites(ClusterMetadata metadata, ShardMetadata shard) {
         int minInSyncCopies =
                 metadata.getIndex(shard.shardId().indexId()).settings().getMinInSyncCopies();
         long startedCount = shard.inSyncCopies().stream()
-                .filter(copy -> metadata.isCopyStarted(shard, copy.nodeName()))
+                .filter(copy -> metadata.isCopyStarted(shard, copy.nodeName())
+                        && !metadata.getNode(copy.nodeName()).isAtFloodStage())
                 .count();
         return !metadata.hasStartedPrimary(shard)
                 || !shard.permitsWrites(minInSyncCopies)

@@ -13,18 +13,24 @@ import java.util.Set;
  * @param writeRates operations per second of each shard whose primary is on the node and is not idle
  * @param impairedPeers the nodes to which the node's links are slow or broken
  */
-public record NodeUsage(double diskUsedFraction, Map<ShardId, Double> writeRates, Set<String> impairedPeers) {
+public record NodeUsage(
+        double diskUsedFraction, boolean atFloodStage, Map<ShardId, Double> writeRates, Set<String> impairedPeers) {
     public static NodeUsage readFrom(WireReader reader) {
         double diskUsedFraction = reader.readDouble();
+        boolean atFloodStage = reader.readBoolean();
         Map<ShardId, Double> writeRates = new HashMap<>();
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
             writeRates.put(reader.readShardId(), reader.readDouble());
         }
-        return new NodeUsage(diskUsedFraction, writeRates, Set.copyOf(reader.readList(WireReader::readString)));
+        return new NodeUsage(
+                diskUsedFraction, atFloodStage, writeRates, Set.copyOf(reader.readList(WireReader::readString)));
     }
 
     public WireWriter encode() {
-        WireWriter writer = new WireWriter().writeDouble(diskUsedFraction).writeVarInt(writeRates.size());
+        WireWriter writer = new WireWriter()
+                .writeDouble(diskUsedFraction)
+                .writeBoolean(atFloodStage)
+                .writeVarInt(writeRates.size());
         writeRates.forEach((shardId, rate) -> writer.writeShardId(shardId).writeDouble(rate));
         return writer.writeCollection(impairedPeers, (nodeName, output) -> output.writeString(nodeName));
     }

@@ -2,12 +2,14 @@ package io.seqstore.controller.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.seqstore.common.FileLookups;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.RuntimeRecord;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -48,7 +50,8 @@ public final class RuntimeFile implements RuntimeRecord {
     /** Returns null if there is no record. */
     @Override
     public @Nullable WireReader readRecord() throws IOException {
-        return Files.isReadable(path) && Files.size(path) > 0 ? new WireReader(Files.readAllBytes(path)) : null;
+        byte[] record = hasRecordFile() ? Files.readAllBytes(path) : new byte[0];
+        return record.length > 0 ? new WireReader(record) : null;
     }
 
     /** Deletes the record if it cannot be written, and throws if that fails too. */
@@ -76,11 +79,19 @@ public final class RuntimeFile implements RuntimeRecord {
 
     private void deleteRecord() {
         try {
-            if (Files.exists(path)) {
+            if (hasRecordFile()) {
                 Files.delete(path);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean hasRecordFile() throws IOException {
+        try {
+            return FileLookups.isDirectory(directory) && FileLookups.exists(path);
+        } catch (AccessDeniedException _) {
+            return false; // The directory is another user's, so this node has never written to it.
         }
     }
 }

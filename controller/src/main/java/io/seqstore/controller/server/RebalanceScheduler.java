@@ -124,7 +124,9 @@ public final class RebalanceScheduler {
     }
 
     private DiskState classifyDisk(NodeUsage usage) {
-        if (usage.diskUsedFraction() > highWatermark) {
+        if (usage.atFloodStage()) {
+            return DiskState.AT_FLOOD_STAGE;
+        } else if (usage.diskUsedFraction() > highWatermark) {
             return DiskState.ABOVE_HIGH_WATERMARK;
         }
         return usage.diskUsedFraction() > lowWatermark ? DiskState.ABOVE_LOW_WATERMARK : DiskState.NORMAL;

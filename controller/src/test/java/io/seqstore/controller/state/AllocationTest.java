@@ -99,7 +99,7 @@ class AllocationTest {
         cluster.settleShards();
         RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMinutes(1));
         scheduler.recordChanges(before, cluster.getMetadata().computeDeltaFrom(before), 5_000_000);
-        scheduler.recordUsage("n1", new NodeUsage(0.87, Map.of(), Set.of()));
+        scheduler.recordUsage("n1", new NodeUsage(0.87, false, Map.of(), Set.of()));
         assertThat(scheduler.planRound(cluster.getMetadata(), 5_059_000))
                 .containsExactly(new Command.SetDiskState("n1", DiskState.ABOVE_LOW_WATERMARK));
         cluster.applyCommand(new Command.SetDiskState("n1", DiskState.ABOVE_LOW_WATERMARK));
@@ -111,7 +111,7 @@ class AllocationTest {
     @Test
     void ignoresUsageReportsOfAnEarlierLeaderTerm() {
         RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMinutes(1));
-        scheduler.recordUsage("n1", new NodeUsage(0.95, Map.of(), Set.of()));
+        scheduler.recordUsage("n1", new NodeUsage(0.95, false, Map.of(), Set.of()));
         scheduler.recordFollowerRole(5_000_000);
         assertThat(scheduler.planRound(createSmallCluster().getMetadata(), 5_001_000))
                 .isEmpty();
@@ -123,8 +123,8 @@ class AllocationTest {
         RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
         for (int reportCount = 0; reportCount < 2; reportCount++) {
             assertThat(scheduler.planRound(cluster.getMetadata(), 0)).isEmpty();
-            scheduler.recordUsage("n0", new NodeUsage(0, Map.of(), Set.of("n1")));
-            scheduler.recordUsage("n2", new NodeUsage(0, Map.of(), Set.of("n0")));
+            scheduler.recordUsage("n0", new NodeUsage(0, false, Map.of(), Set.of("n1")));
+            scheduler.recordUsage("n2", new NodeUsage(0, false, Map.of(), Set.of("n0")));
         }
         List<Command> commands = scheduler.planRound(cluster.getMetadata(), 0);
         assertThat(commands).containsExactly(new Command.SetLinksImpaired("n0", true));
@@ -134,7 +134,7 @@ class AllocationTest {
         cluster.createIndex("created-later", 20);
         assertThat(PlacementIndex.of(cluster.getMetadata()).getShardIds("n0")).hasSize(copyCount);
 
-        List.of("n0", "n2").forEach(name -> scheduler.recordUsage(name, new NodeUsage(0, Map.of(), Set.of())));
+        List.of("n0", "n2").forEach(name -> scheduler.recordUsage(name, new NodeUsage(0, false, Map.of(), Set.of())));
         assertThat(scheduler.planRound(cluster.getMetadata(), 0))
                 .containsExactly(new Command.SetLinksImpaired("n0", false));
     }
@@ -145,7 +145,7 @@ class AllocationTest {
         Set<String> names = metadata.getNodes().stream().map(NodeMetadata::name).collect(Collectors.toSet());
         RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
         for (int reportCount = 0; reportCount < 2; reportCount++) {
-            names.forEach(name -> scheduler.recordUsage(name, new NodeUsage(0, Map.of(), names)));
+            names.forEach(name -> scheduler.recordUsage(name, new NodeUsage(0, false, Map.of(), names)));
         }
         assertThat(scheduler.planRound(metadata, 0)).isEmpty();
     }

@@ -95,8 +95,13 @@ public final class NodeMetrics implements MultiCollector {
                         pressure.backlogPercent()),
                 createGauge(
                         "disk_flood_stage",
-                        "1 while a full disk refuses writes",
+                        "1 while the disk is so full that its copies take no writes",
                         pressure.floodStageReason() == null ? 0 : 1),
+                createGauge(
+                        "detached_copies",
+                        "Copies whose files are kept in path.data/detached",
+                        storage.detachedCopyCount()),
+                createGauge("detached_bytes", "Size of the files in path.data/detached", storage.detachedBytes()),
                 createGauge("wal_bytes", "Size of the write-ahead log", storage.walBytes()),
                 createRecoveryGauge(statuses));
     }

@@ -54,7 +54,7 @@ public final class PressureMonitor {
     /**
      * Why a shard takes no write now.
      *
-     * @param temporary the copies at the flood stage are about to leave the in-sync set, since the minimum remains
+     * @param temporary the copies at the flood stage are about to leave the in-sync set, or the controller has not published their state yet, so that health is not red yet
      */
     public record FloodStageBlock(String reason, boolean temporary) {}
 
@@ -67,10 +67,12 @@ public final class PressureMonitor {
         }
         String reason = null;
         int remainingCount = 0;
+        boolean published = true;
         for (InSyncCopy copy : shard.inSyncCopies()) {
             String copyReason = findFloodStageReason(copy.nodeName());
             reason = copyReason == null ? reason : copyReason;
             remainingCount += copyReason == null ? 1 : 0;
+            published &= copyReason == null || metadata.getNode(copy.nodeName()).isAtFloodStage();
         }
         boolean minimumRemains = remainingCount
                 >= metadata.getIndex(shardId.indexId()).settings().getMinInSyncCopies();
@@ -82,7 +84,7 @@ public final class PressureMonitor {
                 }
             }
         }
-        return reason == null ? null : new FloodStageBlock(reason, minimumRemains);
+        return reason == null ? null : new FloodStageBlock(reason, minimumRemains || !published);
     }
 
     /** A peer without a session sends no frame, so it gets a provisional entry, which has it polled. */

@@ -161,6 +161,7 @@ public final class ShardRuntime implements Closeable {
             allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata, affectsHosts)));
         });
         controller.setWriteCounters(this::collectWriteCounters);
+        controller.setFloodStage(pressure::isAtFloodStage);
         controller.setImpairedPeers(conditionMonitor::getImpairedPeers);
     }
 

@@ -29,7 +29,7 @@ class FloodStageIT {
             scenario.injectFault(new Fault.NearlyFullDisk(), others[0]);
             waitUntil("writes are refused", () -> writeDocument(client).status() == 429);
             assertThat(writeDocument(client).text()).contains(others[0], "flood-stage", "retained_history_bytes=");
-            assertThat(getHealth(client)).isNotEqualTo("green");
+            assertThat(getHealth(client)).isEqualTo("red");
 
             scenario.injectFault(new Fault.None(), first);
             scenario.waitUntilOutOfSync(others[0], others[1]);
@@ -47,7 +47,7 @@ class FloodStageIT {
     }
 
     private static JsonResponse writeDocument(JsonClient client) {
-        return client.put("/created-at-flood-stage/_doc/1?timeout=2s", Map.of());
+        return client.put("/created-at-flood-stage/_doc/1?timeout=20s", Map.of());
     }
 
     private static String getHealth(JsonClient client) {

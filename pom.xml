@@ -356,6 +356,43 @@
             </executions>
           </plugin>
           <plugin>
+            <groupId>de.thetaphi</groupId>
+            <artifactId>forbiddenapis</artifactId>
+            <version>3.11</version>
+            <configuration>
+              <signatures><![CDATA[
+                @defaultMessage It reports an I/O error as absence. Use FileLookups or Disk.
+                java.nio.file.Files#exists(**)
+                java.nio.file.Files#notExists(**)
+                java.nio.file.Files#isDirectory(**)
+                java.nio.file.Files#isRegularFile(**)
+                java.nio.file.Files#isSymbolicLink(**)
+                java.nio.file.Files#isReadable(**)
+                java.nio.file.Files#isWritable(**)
+                java.io.File#exists()
+                java.io.File#isDirectory()
+                java.io.File#isFile()
+                java.io.File#length()
+                java.io.File#list(**)
+                java.io.File#listFiles(**)
+                java.io.File#delete()
+                @defaultMessage SIGBUS in an intrinsic or in native code aborts the JVM. Copy mapped bytes to the heap.
+                java.lang.foreign.MemorySegment#asByteBuffer()
+              ]]></signatures>
+              <excludes>
+                <exclude>io/seqstore/benchmarks/**</exclude>
+              </excludes>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>process-classes</phase>
+                <goals>
+                  <goal>check</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <groupId>com.diffplug.spotless</groupId>
             <artifactId>spotless-maven-plugin</artifactId>
             <version>3.11.0</version>

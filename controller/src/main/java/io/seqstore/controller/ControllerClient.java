@@ -239,6 +239,11 @@ public final class ControllerClient implements AutoCloseable {
                 .thenApply(ControllerMembership::readFrom);
     }
 
+    /** Reports the disk and the write rates before the next interval ends. */
+    public void requestUsageReport() {
+        diskLoop.execute(this::reportUsage);
+    }
+
     /** Has this node marked {@link NodeState#STOPPING}. */
     public void announceShutdown() {
         stopping = true;

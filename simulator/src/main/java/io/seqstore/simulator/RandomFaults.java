@@ -4,6 +4,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
+import io.seqstore.simulator.cluster.ControllerGroup;
 import io.seqstore.simulator.cluster.NodeProcess;
 import io.seqstore.simulator.cluster.Scheduler;
 import io.seqstore.simulator.cluster.SimulatedClient;
@@ -13,6 +14,7 @@ import io.seqstore.simulator.cluster.SimulatedNetwork;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Injects and later undoes faults. Each seed enables only some kinds, so that rare combinations of a few occur often. */
 final class RandomFaults {
@@ -32,6 +34,7 @@ final class RandomFaults {
     private final Scheduler scheduler;
     private final SimulatedController controller;
     private final List<Kind> enabledKinds = new ArrayList<>();
+    private final @Nullable ControllerFaults controllerFaults;
     private final long maxFaultMillis;
     private boolean repaired;
 
@@ -71,6 +74,9 @@ final class RandomFaults {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.controller = cluster.getController();
+        controllerFaults = controller instanceof ControllerGroup group
+                ? new ControllerFaults(cluster, group, this::scheduleUndo)
+                : null;
         maxFaultMillis = scheduler.drawElement(List.of(200, 1_000, 6_000));
         enabledKinds.add(
                 scheduler.drawElement(List.of(Kind.KILL, Kind.FALSE_SUSPICION, Kind.STALE_METADATA, Kind.HANDOFF)));
@@ -87,8 +93,7 @@ final class RandomFaults {
         repaired = true;
         cluster.getNetwork().setConditions(SimulatedNetwork.Conditions.RELIABLE);
         cluster.getNetwork().unblockAllLinks();
-        controller.setQuorum(true);
-        controller.setBatchMillis(0);
+        controller.repairControllers();
         cluster.setReplicaCount(cluster.getSpec().replicaCount());
         for (SimulatedNode node : cluster.getNodes()) {
             controller.commitCommand(new Command.SetDraining(node.getName(), false));
@@ -108,6 +113,10 @@ final class RandomFaults {
     /** Injects one of the enabled faults, or starts {@code node} if it is not running. */
     void injectFault(ShardId shardId, SimulatedNode node) {
         if (repaired || !cluster.hasIndex()) {
+            return;
+        }
+        if (controllerFaults != null && scheduler.drawBoolean(0.4)) {
+            controllerFaults.injectFault();
             return;
         }
         String name = node.getName();
@@ -182,7 +191,6 @@ final class RandomFaults {
             }
             case QUORUM_LOSS -> {
                 controller.setQuorum(false);
-                controller.restoreFromSnapshot();
                 scheduleUndo(() -> controller.setQuorum(true));
             }
             case REPLICA_COUNT_CHANGE -> {
@@ -214,7 +222,8 @@ final class RandomFaults {
             }
             case FORCED_PROMOTION -> {
                 ShardMetadata shard = cluster.getShard(shardId);
-                if (shard.findInSyncCopy(name) == null && shard.primaryTerm() > 0) {
+                // A command that commits later could find the stopped nodes running again.
+                if (controller.hasQuorum() && shard.findInSyncCopy(name) == null && shard.primaryTerm() > 0) {
                     shard.inSyncCopies().forEach(member -> stopAsOperator(cluster.getNode(member.nodeName())));
                     controller.commitCommand(new Command.PromoteStaleCopy(shardId, shard.historyId(), name));
                 }

@@ -1,11 +1,13 @@
 package io.seqstore.simulator;
 
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.controller.raft.RaftSettings;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.ReplicationLimits;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.check.InvariantViolation;
 import io.seqstore.simulator.cluster.ClusterSpec;
+import io.seqstore.simulator.cluster.ControllerSpec;
 import io.seqstore.simulator.cluster.Scheduler;
 import io.seqstore.simulator.cluster.SimulatedCluster;
 import io.seqstore.simulator.cluster.SimulatedNetwork;
@@ -20,7 +22,7 @@ public final class Simulation {
     /** Runs {@code seed} and returns the states that it reached, or throws {@link InvariantViolation}. */
     public static Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
         Scheduler scheduler = new Scheduler(seed, traceSink);
-        SimulatedCluster cluster = SimulatedCluster.start(drawSpec(scheduler), scheduler);
+        SimulatedCluster cluster = SimulatedCluster.start(drawSpec(scheduler), drawControllers(scheduler), scheduler);
         drawConditions(cluster, scheduler);
         scheduler.runFor(scheduler.drawBoolean(0.1) ? 0 : 400);
         RandomFaults faults = new RandomFaults(cluster);
@@ -64,6 +66,16 @@ public final class Simulation {
         return spec;
     }
 
+    /** Most seeds spend their time on the shards. A seed with Raft takes several times as long. */
+    private static ControllerSpec drawControllers(Scheduler scheduler) {
+        ControllerSpec spec = new ControllerSpec(
+                scheduler.drawBoolean(0.9) ? 0 : scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5)),
+                scheduler.drawElement(List.of(8, 32, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL)),
+                scheduler.drawElement(List.of(-1L, 0L, 1_000L)));
+        scheduler.traceEvent(spec);
+        return spec;
+    }
+
     private static void drawConditions(SimulatedCluster cluster, Scheduler scheduler) {
         List<Double> probabilities = List.of(0.0, 0.0, 0.02, 0.1, 0.2);
         cluster.getNetwork()
@@ -79,6 +91,7 @@ public final class Simulation {
                         scheduler.drawElement(List.of(40L, 400L, 3_000L)),
                         scheduler.drawElement(List.of(0L, 50L, 1_000L)));
         cluster.getClient().setWrongClockProbability(scheduler.drawElement(List.of(0.0, 0.0, 0.3, 1.0)));
+        cluster.getNodes().forEach(node -> node.setWithholdingLogPositions(scheduler.drawBoolean(0.5)));
         cluster.getController().setBatchMillis(scheduler.drawElement(List.of(0, 10, 200)));
         cluster.getNodes().forEach(node -> node.setSyncMillis(scheduler.drawElement(List.of(0, 1, 10))));
     }

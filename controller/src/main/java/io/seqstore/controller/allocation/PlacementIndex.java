@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -38,6 +39,10 @@ public final class PlacementIndex {
         }
         delta.changedShards().forEach(shard -> replaceShard(base.findShard(shard.shardId()), shard));
         delta.deletedNodes().forEach(placements::remove);
+    }
+
+    public List<NodeMetadata> getNodes() {
+        return placements.values().stream().map(placement -> placement.node).toList();
     }
 
     public Set<ShardId> getShardIds(String nodeName) {

@@ -36,6 +36,9 @@ public final class Coverage {
         OLD_DISK,
         FORCED_PROMOTION,
         INDEX_DELETION,
+        CONTROLLER_FAILOVER,
+        CONTROLLER_SNAPSHOT_RESTORED,
+        CONTROLLER_REJOINED,
         WRITE_THROUGH_MOVED_ALIAS,
         WRITE_WITH_A_NODE_DOWN
     }

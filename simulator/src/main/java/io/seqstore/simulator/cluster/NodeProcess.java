@@ -3,11 +3,9 @@ package io.seqstore.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.Endpoint;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.NodeDescriptor;
-import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.DiskState;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.CopyStatus;
@@ -16,29 +14,34 @@ import io.seqstore.replication.port.HostConfig;
 import io.seqstore.simulator.check.CheckedStore;
 import io.seqstore.simulator.check.InvariantViolation;
 import io.seqstore.storage.NodeStorage;
+import io.seqstore.storage.io.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node: the production shard host on the production storage, driven by simulated events. */
 public final class NodeProcess {
     private static final long TICK_MILLIS = 50;
     private static final long MAINTENANCE_MILLIS = 300;
-    private static final Endpoint UNUSED_ENDPOINT = new Endpoint("simulated.invalid", 1);
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final NodeStorage storage;
     private final ProcessPorts ports;
+    private final SimulatedPorts controlPorts;
+    private final CheckedClient controlClient;
     private final String diskId;
     private final List<Step> deferredSteps = new ArrayList<>();
     private @Nullable ShardHost host;
     private long incarnation;
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private long reportedPosition;
+    private long heartbeatPosition;
     private boolean syncScheduled;
     private boolean paused;
     private boolean failuresExpected;
@@ -51,21 +54,23 @@ public final class NodeProcess {
         void run() throws IOException;
     }
 
-    NodeProcess(SimulatedCluster cluster, SimulatedNode node, NodeStorage storage, String diskId) {
+    NodeProcess(SimulatedCluster cluster, SimulatedNode node, NodeStorage storage, String diskId, Disk disk)
+            throws IOException {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.node = node;
         this.storage = storage;
         this.diskId = diskId;
+        controlPorts = new SimulatedPorts(cluster, node.getName(), disk, node::getWallClockMillis, node::cutPower);
+        controlClient = new CheckedClient(cluster, controlPorts, "data", node.getWitnessRecord());
         ports = new ProcessPorts(cluster, node, this, storage);
         reportedPosition = storage.getDurablePosition();
+        heartbeatPosition = reportedPosition;
         storage.setFailureListener((shardId, cause) ->
                 scheduler.scheduleEvent(1, () -> runOnHost(target -> target.failCopy(shardId, cause))));
-        long processId = scheduler.getRandom().nextLong();
-        scheduler.scheduleEvent(0, () -> registerNode(processId));
+        joinCluster();
         repeatWhileRunning(TICK_MILLIS, () -> requireNonNull(host).tick());
         repeatWhileRunning(MAINTENANCE_MILLIS, () -> {
-            ports.resendControllerRequests(metadata);
             storage.runMaintenance(node.getWallClockMillis());
         });
     }
@@ -77,6 +82,7 @@ public final class NodeProcess {
     /** Stops or continues the process, as SIGSTOP and SIGCONT do. */
     public void setPaused(boolean newPaused) {
         paused = newPaused;
+        controlPorts.setPaused(paused);
         if (!paused) {
             deferredSteps.forEach(
                     step -> scheduler.scheduleEvent(scheduler.getRandom().nextInt(3), () -> runStep(step)));
@@ -96,6 +102,7 @@ public final class NodeProcess {
 
     void markStopping() {
         stopping = true;
+        controlClient.getClient().announceShutdown();
     }
 
     public long getMetadataVersion() {
@@ -133,6 +140,30 @@ public final class NodeProcess {
 
     long getIncarnation() {
         return incarnation;
+    }
+
+    /** Makes this process a defective build, which reads each response of a controller as {@code decoder} rewrites it. */
+    public void setResponseDecoder(UnaryOperator<byte[]> decoder) {
+        controlPorts.setResponseDecoder(decoder);
+    }
+
+    void reportDiskState(DiskState state) {
+        controlPorts.setDiskUsedFraction(
+                switch (state) {
+                    case NORMAL -> 0;
+                    case ABOVE_LOW_WATERMARK -> 0.87;
+                    case ABOVE_HIGH_WATERMARK, AT_FLOOD_STAGE -> 0.99;
+                });
+        controlClient.getClient().setFloodStage(() -> state == DiskState.AT_FLOOD_STAGE);
+        controlClient.getClient().requestUsageReport();
+    }
+
+    SimulatedPorts getControlPorts() {
+        return controlPorts;
+    }
+
+    CheckedClient getControlClient() {
+        return controlClient;
     }
 
     long getDurablePosition() {
@@ -204,39 +235,51 @@ public final class NodeProcess {
         });
     }
 
-    private void registerNode(long processId) {
-        if (!isRunning() || host != null) {
-            return;
-        }
-        String name = node.getName();
-        SimulatedController controller = cluster.getController();
-        NodeMetadata previous = controller.getMetadata().findNode(name);
-        Command command = new Command.RegisterNode(
-                new NodeDescriptor(name, name, name, UNUSED_ENDPOINT, UNUSED_ENDPOINT, false, true),
-                previous == null ? 0 : previous.incarnation(),
-                processId,
-                diskId,
-                node.getDiskIncarnation(),
-                reportedPosition);
+    /** Like a server, it first reports where the log of the previous process ended. */
+    private void joinCluster() {
         Command finalPosition = node.findMemoryRecord();
-        cluster.getNetwork().sendMessage(name, SimulatedController.ADDRESS, () -> {
-            if (finalPosition != null) {
-                controller.submitCommand(finalPosition);
+        CompletableFuture<?> reported = finalPosition == null
+                ? CompletableFuture.completedFuture(true)
+                : controlClient.getClient().executeCommand(finalPosition);
+        reported.whenComplete((_, failure) -> {
+            if (failure == null) {
+                controlClient.joinCluster(
+                        diskId,
+                        this::readHeartbeatPosition,
+                        this::startHost,
+                        this::followMetadata,
+                        this::restartProcess);
+            } else {
+                joinCluster();
             }
-            controller.commitCommand(command).ifPresent(registeredIncarnation -> {
-                ClusterMetadata current = controller.getMetadata();
-                cluster.getNetwork()
-                        .sendMessage(
-                                SimulatedController.ADDRESS, name, () -> startHost(registeredIncarnation, current));
-            });
         });
-        scheduler.scheduleEvent(MAINTENANCE_MILLIS, () -> registerNode(processId));
     }
 
-    private void startHost(long registeredIncarnation, ClusterMetadata current) {
+    private long readHeartbeatPosition() {
+        if (!node.isWithholdingLogPositions()) {
+            heartbeatPosition = reportedPosition;
+        }
+        return heartbeatPosition;
+    }
+
+    /** A shard host may skip versions. */
+    private void followMetadata(ClusterMetadata published) {
+        receiveMetadata(
+                scheduler.drawBoolean(0.5)
+                        ? published
+                        : controlClient.getClient().getMetadata());
+    }
+
+    private void restartProcess() {
+        if (isRunning()) {
+            node.killProcess();
+            node.startProcess();
+        }
+    }
+
+    private void startHost(long registeredIncarnation) {
         if (host == null && isRunning()) {
             incarnation = registeredIncarnation;
-            node.setDiskIncarnation(registeredIncarnation);
             recordPositionInMemory();
             host = new ShardHost(
                     new HostConfig(
@@ -245,7 +288,7 @@ public final class NodeProcess {
                             _ -> true,
                             cluster.getSpec().limits()),
                     ports.toHostPorts());
-            receiveMetadata(current);
+            receiveMetadata(controlClient.getClient().getMetadata());
         }
     }
 

@@ -7,8 +7,6 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncRequest;
-import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.controller.state.Command;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.Clock;
@@ -45,10 +43,7 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     private final NodeStorage storage;
     private final Map<ShardId, StoredCopy> storedCopies = new HashMap<>();
     private final Map<ShardId, CheckedStore> openStores = new HashMap<>();
-    private final List<ControllerRequest> controllerRequests = new ArrayList<>();
     private @Nullable List<NodeProcess.Step> nextStepHolder;
-
-    private record ControllerRequest(ShardId shardId, long inSyncVersion, Command command) {}
 
     ProcessPorts(SimulatedCluster cluster, SimulatedNode node, NodeProcess process, NodeStorage storage) {
         this.cluster = cluster;
@@ -90,14 +85,6 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
             scheduler.traceEvent(node.getName(), "compacted", shardId, "through", store.getUnreplayableSeqNo());
             cluster.getCoverage().countState(Coverage.State.COMPACTION);
         }
-    }
-
-    void resendControllerRequests(ClusterMetadata metadata) {
-        controllerRequests.removeIf(request -> {
-            ShardMetadata shard = metadata.findShard(request.shardId());
-            return shard == null || shard.inSyncVersion() != request.inSyncVersion();
-        });
-        controllerRequests.forEach(this::sendToController);
     }
 
     @Override
@@ -169,27 +156,19 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
 
     @Override
     public void submitInSyncRequest(InSyncRequest request) {
-        submitRequest(new ControllerRequest(
-                request.shardId(), request.inSyncVersion(), new Command.ChangeInSyncSet(request)));
+        reportStage("IN_SYNC_REQUEST", request.shardId());
+        process.getControlClient().getClient().submitInSyncRequest(request);
     }
 
     @Override
     public void submitCopyReport(CopyReport report) {
-        submitRequest(new ControllerRequest(report.shardId(), report.inSyncVersion(), new Command.ReportCopy(report)));
+        reportStage("COPY_REPORT", report.shardId());
+        process.getControlClient().getClient().submitCopyReport(report);
     }
 
     @Override
     public void fetchLatestMetadata(Consumer<ClusterMetadata> callback) {
-        cluster.getNetwork().sendMessage(node.getName(), SimulatedController.ADDRESS, () -> {
-            if (cluster.getController().hasQuorum()) {
-                ClusterMetadata metadata = cluster.getController().getMetadata();
-                cluster.getNetwork()
-                        .sendMessage(
-                                SimulatedController.ADDRESS,
-                                node.getName(),
-                                () -> process.runStep(() -> callback.accept(metadata)));
-            }
-        });
+        process.getControlClient().fetchLatestMetadata(metadata -> process.runStep(() -> callback.accept(metadata)));
     }
 
     @Override
@@ -244,20 +223,6 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
         scheduler.scheduleEvent(
                 scheduler.drawMillis(4L * node.getSyncMillis() + node.getTaskDelayMillis()),
                 () -> process.runStep(step));
-    }
-
-    private void submitRequest(ControllerRequest request) {
-        reportStage(request.command().getClass().getSimpleName(), request.shardId());
-        controllerRequests.add(request);
-        sendToController(request);
-    }
-
-    private void sendToController(ControllerRequest request) {
-        cluster.getNetwork()
-                .sendMessage(
-                        node.getName(),
-                        SimulatedController.ADDRESS,
-                        () -> cluster.getController().submitCommand(request.command()));
     }
 
     private void reportStage(String stage, ShardId shardId) {

@@ -1,5 +1,6 @@
 package io.seqstore.simulator.cluster;
 
+import io.seqstore.simulator.check.InvariantViolation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -92,6 +93,26 @@ public final class Scheduler {
 
     public void runFor(long durationMillis) {
         runUntil(() -> false, durationMillis);
+    }
+
+    /** Ends the run from code in which a future or Raft would swallow the error. */
+    public void failRun(String rule, Throwable cause) {
+        scheduleEvent(0, () -> {
+            throw (InvariantViolation) new InvariantViolation(rule + ": [" + cause + "]").initCause(cause);
+        });
+    }
+
+    /** Runs {@code check}, and rethrows its failure from an event of its own. */
+    public void runCheck(Runnable check) {
+        try {
+            check.run();
+        } catch (InvariantViolation violation) {
+            scheduleEvent(0, () -> {
+                throw violation;
+            });
+        } catch (RuntimeException failure) {
+            failRun("a check threw", failure);
+        }
     }
 
     public void traceEvent(Object... parts) {

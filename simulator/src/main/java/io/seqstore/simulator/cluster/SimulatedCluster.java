@@ -19,7 +19,7 @@ import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Data nodes, a controller and clients on one thread. Equal seeds and equal calls give equal runs. */
+/** Data nodes, controllers and clients on one thread. Equal seeds and equal calls give equal runs. */
 public final class SimulatedCluster {
     private static final String INDEX_NAME = "logs";
     private static final long CONVERGENCE_TIMEOUT_MILLIS = 40_000;
@@ -45,20 +45,26 @@ public final class SimulatedCluster {
         void onStage(String stage, ShardId shardId, String nodeName, String peerName);
     }
 
-    private SimulatedCluster(ClusterSpec spec, Scheduler scheduler) {
+    private SimulatedCluster(ClusterSpec spec, ControllerSpec controllerSpec, Scheduler scheduler) {
         this.spec = spec;
         this.scheduler = scheduler;
         network = new SimulatedNetwork(scheduler);
-        controller = new SimulatedController(this, scheduler);
+        controller = controllerSpec.voterCount() == 0
+                ? new IdealController(this, controllerSpec)
+                : new ControllerGroup(this, controllerSpec);
         client = new SimulatedClient(this, scheduler);
         controller.addShardListener(checker::onShardChanged);
     }
 
-    /** Starts the nodes and creates the index, whose shards have no primary yet. */
     public static SimulatedCluster start(ClusterSpec spec, Scheduler scheduler) {
-        SimulatedCluster cluster = new SimulatedCluster(spec, scheduler);
+        return start(spec, ControllerSpec.IDEAL, scheduler);
+    }
+
+    /** Starts the nodes and creates the index, whose shards have no primary yet. */
+    public static SimulatedCluster start(ClusterSpec spec, ControllerSpec controllerSpec, Scheduler scheduler) {
+        SimulatedCluster cluster = new SimulatedCluster(spec, controllerSpec, scheduler);
         SimulatedController controller = cluster.controller;
-        controller.commitCommand(new Command.InitializeCluster("simulated"));
+        controller.startControllers();
         for (int number = 1; number <= spec.nodeCount(); number++) {
             SimulatedNode node = new SimulatedNode(cluster, scheduler, "node-" + number);
             cluster.nodes.add(node);
@@ -67,7 +73,7 @@ public final class SimulatedCluster {
         }
         cluster.runUntil(
                 "all nodes are registered",
-                () -> controller.getMetadata().getNodes().size() == spec.nodeCount());
+                () -> controller.getMetadata().getNodes().size() == spec.nodeCount() + controllerSpec.voterCount());
         controller.commitCommand(new Command.Transaction(
                 1, List.of(new MetadataChange.CreateIndex(INDEX_NAME, spec.toIndexSettings(), "{}"))));
         cluster.shardIds = controller.getMetadata().getIndex(INDEX_NAME).getShardIds();

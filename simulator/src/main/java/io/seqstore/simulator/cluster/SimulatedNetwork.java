@@ -6,9 +6,11 @@ import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class SimulatedNetwork {
     private final Map<Link, Long> stallEndMillisByLink = new HashMap<>();
     private final Map<Link, ArrayDeque<Runnable>> recentMessagesByLink = new HashMap<>();
     private final Map<String, Boolean> slownessByKind = new HashMap<>();
+    private final Map<String, SimulatedPorts> portsByName = new TreeMap<>();
     private Conditions conditions = Conditions.RELIABLE;
     private Predicate<Envelope> holdFilter = _ -> false;
     private @Nullable Link heldLink;
@@ -55,7 +58,16 @@ public final class SimulatedNetwork {
         }
     }
 
-    private record Link(String sender, String receiver) {}
+    private record Link(String sender, String receiver) {
+        /** Returns the link with {@link SimulatedController#ADDRESS} for each controller's name. */
+        Link groupControllers() {
+            return new Link(groupName(sender), groupName(receiver));
+        }
+
+        private static String groupName(String name) {
+            return name.startsWith(SimulatedController.ADDRESS) ? SimulatedController.ADDRESS : name;
+        }
+    }
 
     SimulatedNetwork(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -116,7 +128,23 @@ public final class SimulatedNetwork {
     }
 
     boolean isBlocked(String sender, String receiver) {
-        return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(sender, receiver));
+        Link link = new Link(sender, receiver);
+        return !blockedLinks.isEmpty()
+                && (blockedLinks.contains(link) || blockedLinks.contains(link.groupControllers()));
+    }
+
+    /** Replaces the ports of the previous process with that name. */
+    void attachPorts(String name, SimulatedPorts ports) {
+        portsByName.put(name, ports);
+    }
+
+    @Nullable
+    SimulatedPorts findPorts(String name) {
+        return portsByName.get(name);
+    }
+
+    Collection<SimulatedPorts> getPorts() {
+        return portsByName.values();
     }
 
     /** Sends a message through its production codec. */
@@ -163,27 +191,36 @@ public final class SimulatedNetwork {
 
     void sendMessage(String sender, String receiver, Runnable delivery) {
         sendAtMostOnce(sender, receiver, delivery);
+        sendDuplicateSometimes(sender, receiver, delivery);
+    }
+
+    void sendDuplicateSometimes(String sender, String receiver, Runnable delivery) {
         if (scheduler.drawBoolean(conditions.duplicateProbability())) {
             scheduler.scheduleEvent(
                     scheduler.drawMillis(MAX_DELAY_MILLIS), () -> sendAtMostOnce(sender, receiver, delivery));
         }
     }
 
-    void sendAtMostOnce(String sender, String receiver, Runnable delivery) {
+    /** Returns false if the message is lost. */
+    boolean sendAtMostOnce(String sender, String receiver, Runnable delivery) {
         if (heldLink != null && heldLink.equals(new Link(sender, receiver))) {
             heldLink = null;
             heldDeliveries.add(delivery);
-        } else if (!isBlocked(sender, receiver) && !scheduler.drawBoolean(conditions.lossProbability())) {
+        } else if (isBlocked(sender, receiver) || scheduler.drawBoolean(conditions.lossProbability())) {
+            return false;
+        } else {
             long extraMillis = scheduler.drawBoolean(conditions.longDelayProbability())
                     ? scheduler.drawMillis(MAX_DELAY_MILLIS)
                     : 0;
             if (!stallEndMillisByLink.isEmpty()) {
                 extraMillis = Math.max(
                         extraMillis,
-                        stallEndMillisByLink.getOrDefault(new Link(sender, receiver), 0L) - scheduler.getNowMillis());
+                        stallEndMillisByLink.getOrDefault(new Link(sender, receiver).groupControllers(), 0L)
+                                - scheduler.getNowMillis());
             }
             scheduler.scheduleEvent(
                     1 + scheduler.getRandom().nextInt(conditions.jitterMillis() + 1) + extraMillis, delivery);
         }
+        return true;
     }
 }

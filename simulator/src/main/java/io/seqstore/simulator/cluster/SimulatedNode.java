@@ -2,7 +2,9 @@ package io.seqstore.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.controller.port.MemoryRuntimeRecord;
+import io.seqstore.controller.port.RuntimeRecord;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.simulator.check.Coverage;
@@ -25,8 +27,8 @@ public final class SimulatedNode {
     private final Scheduler scheduler;
     private final String name;
     private MemoryDisk disk = new MemoryDisk();
-    private final List<DiskImage> diskImages = new ArrayList<>();
-    private long diskIncarnation;
+    private final List<MemoryDisk> diskImages = new ArrayList<>();
+    private RuntimeRecord witnessRecord = new MemoryRuntimeRecord();
     private int startCount;
 
     /** The record in {@code path.runtime}. */
@@ -34,13 +36,12 @@ public final class SimulatedNode {
 
     private @Nullable NodeProcess process;
     private long highestDurablePosition;
+    private boolean withholdingLogPositions;
     private boolean lostWrites;
     private boolean mediaDamaged;
     private int syncMillis = 1;
     private int taskDelayMillis;
     private long clockOffsetMillis;
-
-    private record DiskImage(MemoryDisk disk, long incarnation) {}
 
     /** Unwinds a process from inside a file operation. */
     static final class ProcessCrash extends Error {
@@ -76,8 +77,8 @@ public final class SimulatedNode {
         }
         scheduler.traceEvent(name, "starts");
         try {
-            NodeStorage storage = NodeStorage.open(disk, Path.of("/data"), createStorageConfig());
-            process = new NodeProcess(cluster, this, storage, Long.toHexString(storage.getDiskId()));
+            NodeStorage storage = NodeStorage.open(disk, SimulatedPorts.DATA_DIRECTORY, createStorageConfig());
+            process = new NodeProcess(cluster, this, storage, Long.toHexString(storage.getDiskId()), disk);
         } catch (ProcessCrash _) {
             cutPower();
         } catch (IOException failure) {
@@ -87,15 +88,12 @@ public final class SimulatedNode {
 
     /** Ends the process as kill -9 does: unsynced writes stay in the page cache, and peers see their connections close. */
     public void killProcess() {
-        if (endProcess("is killed")) {
+        if (process != null) {
+            process.getControlPorts().close();
+            endProcess("is killed");
             for (SimulatedNode peer : cluster.getNodes()) {
                 cluster.getNetwork().sendAtMostOnce(name, peer.name, () -> peer.closeConnection(name));
             }
-            cluster.getNetwork()
-                    .sendAtMostOnce(
-                            name,
-                            SimulatedController.ADDRESS,
-                            () -> cluster.getController().setNodeState(name, NodeState.ABSENT));
         }
     }
 
@@ -115,6 +113,7 @@ public final class SimulatedNode {
     /** Erases what outlives a process but not a reboot. */
     public void clearMemory() {
         memoryRecord = null;
+        witnessRecord = new MemoryRuntimeRecord();
     }
 
     /** Hands off and leaves the in-sync sets, as on SIGTERM, then exits. */
@@ -135,11 +134,6 @@ public final class SimulatedNode {
             }
         };
         runOnHost(host -> {
-            scheduler.scheduleEvent(
-                    0,
-                    () -> cluster.getController()
-                            .commitCommand(
-                                    new Command.SetNodeState(name, stopping.getIncarnation(), NodeState.STOPPING)));
             host.beginShutdown(() -> scheduler.scheduleEvent(1, exit));
             scheduler.scheduleEvent(3_000, exit);
         });
@@ -150,12 +144,12 @@ public final class SimulatedNode {
         cluster.getCoverage().countState(Coverage.State.EMPTY_DISK);
 
         diskImages.clear();
-        replaceDisk(new DiskImage(new MemoryDisk(), 0));
+        replaceDisk(new MemoryDisk());
     }
 
     public void saveDiskImage() {
         if (!mediaDamaged) {
-            diskImages.add(new DiskImage(disk.copyAfterPowerLoss(scheduler.getRandom()), diskIncarnation));
+            diskImages.add(disk.copyAfterPowerLoss(scheduler.getRandom()));
         }
     }
 
@@ -230,6 +224,23 @@ public final class SimulatedNode {
         taskDelayMillis = 0;
     }
 
+    /** Changes what the running process reports about its disk, and commits that at once if there is a quorum. */
+    public void setDiskState(DiskState state) {
+        if (process != null) {
+            process.reportDiskState(state);
+            cluster.getController().commitCommand(new Command.SetDiskState(name, state));
+        }
+    }
+
+    /** Has heartbeats repeat the last log position, as if all newer ones had been lost. */
+    public void setWithholdingLogPositions(boolean withholding) {
+        withholdingLogPositions = withholding;
+    }
+
+    boolean isWithholdingLogPositions() {
+        return withholdingLogPositions;
+    }
+
     public void setSyncMillis(int millis) {
         syncMillis = millis;
     }
@@ -255,12 +266,8 @@ public final class SimulatedNode {
         memoryRecord = record;
     }
 
-    long getDiskIncarnation() {
-        return diskIncarnation;
-    }
-
-    void setDiskIncarnation(long incarnation) {
-        diskIncarnation = incarnation;
+    RuntimeRecord getWitnessRecord() {
+        return witnessRecord;
     }
 
     boolean hasLostWrites() {
@@ -303,24 +310,22 @@ public final class SimulatedNode {
                 tiny.scrubBytesPerSecond());
     }
 
-    private void replaceDisk(DiskImage image) {
+    private void replaceDisk(MemoryDisk image) {
         scheduler.traceEvent(name, "has another disk");
-        disk = image.disk();
-
-        diskIncarnation = image.incarnation();
+        disk = image;
         mediaDamaged = false;
         lostWrites = true;
         highestDurablePosition = 0;
         cluster.getChecker().recordDiskLoss(name);
     }
 
-    private boolean endProcess(String description) {
+    private void endProcess(String description) {
         if (process == null) {
-            return false;
+            return;
         }
         scheduler.traceEvent(name, description);
+        process.getControlPorts().cutPower();
         highestDurablePosition = Math.max(highestDurablePosition, process.getDurablePosition());
         process = null;
-        return true;
     }
 }

@@ -8,8 +8,37 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** A deliberate protocol bug: a replacement of one piece of source code in {@code replication} or {@code controller.state}. */
+/** A deliberate protocol bug: a replacement of one piece of source code in {@code replication} or {@code controller}. */
 enum Mutation {
+    APPLY_SUPERSEDED_DECISION("state/ControllerState", "change.baseSequence() < sequence", "false"),
+    ANSWER_FROM_SUPERSEDED_PLAN("server/CommandQueue", "state.getChecksum() != plan.change().checksum()", "false"),
+    KEEP_UNCOMMITTED_PLAN(
+            "state/Planner", "OptionalLong.of(change.checksum())", "OptionalLong.of(change.baseChecksum())"),
+    UNLOGGED_PENDING_SHARDS(
+            "state/StateTable",
+            "accessedKeys.add(key); return values.computeIfAbsent",
+            "return values.computeIfAbsent"),
+    FOLLOWER_IGNORES_RECORDS(
+            "state/Planner",
+            "change.changedRecords().forEach(record -> editor.loadRecord(record.key(), record.copyBytes()));",
+            ""),
+    NO_RESULT_CHECKSUM(
+            "state/ControllerState",
+            "result.getChecksum(), change.checksum()",
+            "0, 0",
+            "ControllerScenarioTest#controllerThatMisreadsADecisionStops"),
+    NO_CHECKSUM_ON_NODES(
+            "client/MetadataSubscription",
+            "latest.getChecksum(), checksum",
+            "0, 0",
+            "ControllerScenarioTest#nodeThatMisreadsAnAssignmentStopsAndKeepsItsFiles"),
+    PUBLISH_WITHOUT_FIRST_DELTA("server/MetadataPublisher", "tailMap(version)", "tailMap(version, false)"),
+    READ_WITHOUT_CONFIRMING_LEADERSHIP(
+            "server/ControllerCore", "raft.confirmLeadership(leaderTerm)", "CompletableFuture.completedFuture(0)"),
+    NO_HEARTBEAT_TIMEOUT("server/FailureDetector", "|| silenceMillis > absenceTimeoutMillis", ""),
+    SUSPECT_FOREVER("server/FailureDetector", "observation.disconnected = false;", ""),
+    COMMIT_WITHOUT_FSYNC("raft/RaftDirectory", "file.sync();", ""),
+    VOTE_WITH_REPLACED_DISK("raft/VotingGate", "open = state == DirectoryState.CURRENT;", "open = true;"),
     ACKNOWLEDGE_BEFORE_FSYNC(
             "log/CopyLog",
             "pendingSyncs.add(new PendingSync(appendedPosition, term, reconciledTerm, fromSeqNo, toSeqNo, -1));",
@@ -239,7 +268,7 @@ enum Mutation {
 
     /** Writes the mutated source file. The original text must occur exactly once, with any white space. */
     Path writeMutatedSource(Path outputDirectory) throws IOException {
-        String module = className.startsWith("state/") ? "controller" : "replication";
+        String module = className.matches("(state|server|client|raft)/.*") ? "controller" : "replication";
         Path sourceFile = Path.of("..", module, "src/main/java/io/seqstore", module, className + ".java");
         String regex = original.replace(" ", "")
                 .chars()

@@ -18,7 +18,7 @@ class AliasScenarioTest extends Scenario {
     void moveIsNotConfirmedWhileCopiesWithoutAControllerAcceptWrites() {
         cluster.getNodes().forEach(this::cutOffFromController);
         assertThat(awaitResult(sendAliasWrite()).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
-        scheduler.runFor(5_000);
+        waitUntilAbsent(primary, replicaA, replicaB);
         controller.commitCommand(new Command.Transaction(
                 2, List.of(AliasFence.createEpochChange(controller.getMetadata().getIndex(shardId.indexId())))));
 
@@ -28,6 +28,7 @@ class AliasScenarioTest extends Scenario {
 
         network.unblockAllLinks();
         cluster.runUntilConverged();
+        waitForMetadata(primary);
         assertThat(AliasFence.isRefusal(awaitResult(sendAliasWrite()), 0)).isTrue();
         assertThat(indexDocument("direct").getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
     }

@@ -64,6 +64,7 @@ class AssignmentScenarioTest extends Scenario {
         members.remove(getShard().findInSyncCopy(retiring.getName()));
         controller.commitCommand(new Command.ChangeInSyncSet(
                 new InSyncRequest(shardId, 1, getShard().inSyncVersion(), members, null)));
+        waitForMetadata(primary);
         indexDocument("a");
         indexDocument("a");
         scheduler.runFor(1_000);
@@ -108,9 +109,8 @@ class AssignmentScenarioTest extends Scenario {
                 ClusterSpec.DEFAULT.limits());
         cluster = SimulatedCluster.start(spec, scheduler);
         SimulatedNode node = cluster.getNodes().getFirst();
-        cluster.getNetwork().blockLink(node.getName(), SimulatedController.ADDRESS);
-        scheduler.runFor(50);
-        cluster.getNetwork().unblockAllLinks();
+        // The report of the failure replaces that of the new copy before it is sent.
+        cluster.runUntil("the copy is created", () -> node.getProcess().findStore(shardId) != null);
         node.getProcess().reportCorruption(shardId);
         scheduler.runFor(100);
 
@@ -174,7 +174,7 @@ class AssignmentScenarioTest extends Scenario {
 
         primary.cutPower();
         replicaB.cutPower();
-        scheduler.runFor(3_000);
+        waitUntilAbsent(primary, replicaB);
         controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
         scheduler.runFor(1_000);
         assertThat(replicaA.getProcess().findStore(shardId).readBatches(0, retrySeqNo, Integer.MAX_VALUE))

@@ -54,7 +54,7 @@ class DetachedCopyScenarioTest extends Scenario {
         cluster.runUntilConverged();
         stopAndAwaitRemoval(replicaB);
 
-        controller.commitCommand(new Command.SetDiskState(replicaA.getName(), DiskState.ABOVE_LOW_WATERMARK));
+        replicaA.setDiskState(DiskState.ABOVE_LOW_WATERMARK);
         assertDetachedCountAfter(3_000, replicaA, 1);
         replicaB.startProcess();
 
@@ -68,7 +68,7 @@ class DetachedCopyScenarioTest extends Scenario {
         indexDocument("b");
         List.of(primary, replicaB).forEach(SimulatedNode::cutPower);
         replicaA.startProcess();
-        scheduler.runFor(5_000);
+        waitUntilAbsent(primary, replicaB);
         controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
         List.of(primary, replicaB).forEach(SimulatedNode::startProcess);
 

@@ -3,7 +3,6 @@ package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.metadata.DiskState;
-import io.seqstore.controller.state.Command;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +40,7 @@ class FloodStageScenarioTest extends Scenario {
     }
 
     private void setDiskState(SimulatedNode node, DiskState state) {
-        controller.commitCommand(new Command.SetDiskState(node.getName(), state));
+        node.setDiskState(state);
         scheduler.runFor(1_000);
     }
 }

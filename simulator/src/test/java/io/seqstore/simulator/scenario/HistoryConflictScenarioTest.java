@@ -14,7 +14,7 @@ class HistoryConflictScenarioTest extends Scenario {
     @Test
     void shardStopsAnsweringWhenACopyHasStableOperationsThatThePrimaryVoided() {
         indexDocument("a");
-        replicaA.saveDiskImage();
+        saveUndetectableImage();
         long seqNo = indexDocument("a").getSeqNo(0);
         promoteImageWithoutReplicaB();
 
@@ -24,7 +24,7 @@ class HistoryConflictScenarioTest extends Scenario {
     @Test
     void shardStopsAnsweringIfBothHistoriesFilledTheSameSlotsAfterAFailover() {
         indexDocument("a");
-        replicaA.saveDiskImage();
+        saveUndetectableImage();
         promoteCopy(replicaA);
         long seqNo = indexDocument("lost").getSeqNo(0);
         promoteImageWithoutReplicaB();
@@ -36,7 +36,7 @@ class HistoryConflictScenarioTest extends Scenario {
     @Test
     void shardStopsAnsweringWhenACopyHasStableVoidsBeyondThePrimary() {
         long seqNo = indexDocument("a").getSeqNo(0);
-        replicaA.saveDiskImage();
+        saveUndetectableImage();
         for (SimulatedNode successor : List.of(replicaA, primary)) {
             promoteCopy(successor);
             cluster.runUntilConverged();
@@ -44,6 +44,11 @@ class HistoryConflictScenarioTest extends Scenario {
         promoteImageWithoutReplicaB();
 
         assertConflictStopsShard("a", seqNo);
+    }
+
+    private void saveUndetectableImage() {
+        replicaA.saveDiskImage();
+        replicaA.setWithholdingLogPositions(true);
     }
 
     private void promoteImageWithoutReplicaB() {

@@ -284,6 +284,8 @@ class MembershipScenarioTest extends Scenario {
         network.stopHolding();
         scheduler.runFor(2_500);
         primary.getProcess().setPaused(false);
+        // A new leader would otherwise act on the silence that it has observed.
+        scheduler.runFor(10);
         controller.setQuorum(true);
         awaitResult(reply);
         assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();

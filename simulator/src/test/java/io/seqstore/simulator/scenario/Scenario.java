@@ -14,6 +14,7 @@ import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.simulator.cluster.ClusterSpec;
+import io.seqstore.simulator.cluster.ControllerSpec;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.Scheduler;
 import io.seqstore.simulator.cluster.SimulatedClient;
@@ -24,6 +25,7 @@ import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The base of scripted scenarios: one shard on three nodes, with all of the simulator's invariants checked throughout. */
@@ -44,9 +46,13 @@ abstract class Scenario {
         return ClusterSpec.DEFAULT;
     }
 
+    ControllerSpec getControllerSpec() {
+        return ControllerSpec.IDEAL;
+    }
+
     @BeforeEach
     void startCluster() {
-        cluster = SimulatedCluster.start(getSpec(), scheduler);
+        cluster = SimulatedCluster.start(getSpec(), getControllerSpec(), scheduler);
         cluster.runUntilConverged();
         scheduler.runFor(500);
         network = cluster.getNetwork();
@@ -131,6 +137,22 @@ abstract class Scenario {
     void stopAndAwaitRemoval(SimulatedNode node) {
         node.killProcess();
         cluster.runUntil("the copy is removed", () -> !isInSyncSet(node));
+    }
+
+    /** The failure detector waits four times as long while most nodes are silent. */
+    void waitUntilAbsent(SimulatedNode... nodes) {
+        cluster.runUntil(
+                "the nodes are absent",
+                () -> Stream.of(nodes)
+                        .noneMatch(node ->
+                                controller.getMetadata().getNode(node.getName()).isReachable()));
+    }
+
+    void waitForMetadata(SimulatedNode node) {
+        cluster.runUntil(
+                "the node has the metadata",
+                () -> node.getProcess().getMetadataVersion()
+                        == controller.getMetadata().getVersion());
     }
 
     void cutOffFromController(SimulatedNode node) {

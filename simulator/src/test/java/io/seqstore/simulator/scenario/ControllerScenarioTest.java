@@ -1,0 +1,67 @@
+package io.seqstore.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.controller.state.Command;
+import io.seqstore.simulator.cluster.ControllerGroup;
+import io.seqstore.simulator.cluster.ControllerMachine;
+import io.seqstore.simulator.cluster.ControllerSpec;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Three controllers on Raft. */
+class ControllerScenarioTest extends Scenario {
+    private final List<String> stoppedNames = new ArrayList<>();
+
+    @Override
+    ControllerSpec getControllerSpec() {
+        return new ControllerSpec(3, 8, -1);
+    }
+
+    @Test
+    void controllerThatMisreadsADecisionStops() {
+        controller.setDivergenceListener((name, _) -> stoppedNames.add(name));
+        ControllerGroup group = (ControllerGroup) controller;
+        ControllerMachine follower = group.beginFaults().stream()
+                .filter(machine -> !machine.equals(group.findLeader()))
+                .findFirst()
+                .orElseThrow();
+        follower.setEntryDecoder(replaceText(replicaA.getName(), replicaB.getName()));
+
+        requestHandoff(replicaA);
+
+        assertThat(stoppedNames).containsExactly(follower.getName());
+        assertThat(indexDocument("a").getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
+        follower.setEntryDecoder(UnaryOperator.identity());
+        group.repairControllers();
+        assertThat(stoppedNames).hasSize(1);
+    }
+
+    @Test
+    void nodeThatMisreadsAnAssignmentStopsAndKeepsItsFiles() {
+        controller.setDivergenceListener((name, _) -> stoppedNames.add(name));
+        indexDocument("a");
+        long version = replicaB.getProcess().getMetadataVersion();
+        replicaB.getProcess().setResponseDecoder(replaceText(replicaB.getName(), "node-9"));
+
+        requestHandoff(replicaA);
+
+        assertThat(stoppedNames).containsExactly(replicaB.getName());
+        assertThat(replicaB.getProcess().getMetadataVersion()).isEqualTo(version);
+        assertThat(replicaB.hasCopyFiles()).isTrue();
+    }
+
+    private void requestHandoff(SimulatedNode successor) {
+        controller.submitCommand(new Command.MovePrimary(shardId, successor.getName()));
+        scheduler.runFor(3_000);
+    }
+
+    private static UnaryOperator<byte[]> replaceText(String text, String replacement) {
+        return bytes -> new String(bytes, ISO_8859_1).replace(text, replacement).getBytes(ISO_8859_1);
+    }
+}

@@ -74,7 +74,7 @@ public class BulkParserBenchmark {
     @Benchmark
     public int parseItems() {
         return new BulkParser(getNextBody(), name -> null, Integer.MAX_VALUE)
-                .parseItems()
+                .parseFirstSlice()
                 .getItemCount();
     }
 

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one client request, grouped by shard as they are added. Not thread-safe. */
@@ -21,11 +22,51 @@ public final class BulkWrite {
 
     private final List<ItemGroup> firstGroups = new ArrayList<>();
     private final Map<Integer, StoreException> failures = new HashMap<>();
+    private final FailedShards failedShards;
     private ItemGroup[] groups = new ItemGroup[2];
     private int[] indicesInGroup = new int[2];
     private @Nullable ItemGroup currentGroup;
     private int itemCount;
     private boolean hasAliasItems;
+
+    /**
+     * The shards on which a client request has failed, shared by all its bulks. Its later items for them are not sent: they could
+     * overtake an item with an unknown outcome, and would multiply the client's timeout. Thread-safe.
+     */
+    public static final class FailedShards {
+        private final Map<ShardId, ShardResponse> responses = new ConcurrentHashMap<>();
+
+        void recordResponse(ItemGroup group) {
+            ShardResponse response = group.getResponse();
+            // Generated ids have no order, and their next group may find another shard that is not overloaded.
+            if (response.isRequestFailure()
+                    && (group.getShardNumber() != ItemGroup.ANY_SHARD
+                            || response.results().getFailure(0).getStatus() != 429)) {
+                responses.put(getKey(group), response);
+            }
+        }
+
+        @Nullable
+        ShardResponse findFailure(ItemGroup group) {
+            return responses.isEmpty() ? null : responses.get(getKey(group));
+        }
+
+        private static ShardId getKey(ItemGroup group) {
+            return new ShardId(group.getIndex().indexId(), group.getShardNumber());
+        }
+    }
+
+    public BulkWrite() {
+        this(new FailedShards());
+    }
+
+    public BulkWrite(FailedShards failedShards) {
+        this.failedShards = failedShards;
+    }
+
+    FailedShards getFailedShards() {
+        return failedShards;
+    }
 
     /**
      * Adds an item and returns its index. The caller must not modify {@code source} until the write completes.

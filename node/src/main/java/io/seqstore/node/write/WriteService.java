@@ -55,11 +55,11 @@ public final class WriteService {
             if (first.getShardNumber() == ItemGroup.ANY_SHARD) {
                 for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
                     remainingCount.incrementAndGet();
-                    writeGroup(group, timeout.toMillis(), countDown);
+                    writeGroup(group, bulk.getFailedShards(), timeout.toMillis(), countDown);
                 }
             } else {
                 remainingCount.incrementAndGet();
-                writeGroupsInOrder(first, timeout.toMillis(), countDown);
+                writeGroupsInOrder(first, bulk.getFailedShards(), timeout.toMillis(), countDown);
             }
         }
         countDown.run();
@@ -77,27 +77,31 @@ public final class WriteService {
     }
 
     /** Several groups of one shard may name the same document, so each waits for its predecessor. */
-    private void writeGroupsInOrder(ItemGroup group, long timeoutMillis, Runnable onComplete) {
-        writeGroup(group, timeoutMillis, () -> {
-            ShardResponse response = group.getResponse();
-            ItemGroup successor = group.getSuccessor();
-            if (successor != null && !response.isRequestFailure()) {
-                writeGroupsInOrder(successor, timeoutMillis, onComplete);
-                return;
-            }
-            // Sending the rest would multiply the client's timeout by the number of groups.
-            for (; successor != null; successor = successor.getSuccessor()) {
-                successor.setResponse(ShardResponse.ofFailure(
-                        response.shardId(),
-                        response.requestId(),
-                        successor.getItemCount(),
-                        response.results().getFailure(0)));
-            }
-            onComplete.run();
-        });
+    private void writeGroupsInOrder(
+            ItemGroup group, BulkWrite.FailedShards failedShards, long timeoutMillis, Runnable onComplete) {
+        ItemGroup successor = group.getSuccessor();
+        writeGroup(
+                group,
+                failedShards,
+                timeoutMillis,
+                successor == null
+                        ? onComplete
+                        : () -> writeGroupsInOrder(successor, failedShards, timeoutMillis, onComplete));
     }
 
-    private void writeGroup(ItemGroup group, long timeoutMillis, Runnable onComplete) {
+    private void writeGroup(
+            ItemGroup group, BulkWrite.FailedShards failedShards, long timeoutMillis, Runnable onComplete) {
+        ShardResponse failure = failedShards.findFailure(group);
+        if (failure != null) {
+            metrics.recordRefusedItems(group.getItemCount());
+            group.setResponse(ShardResponse.ofFailure(
+                    failure.shardId(),
+                    failure.requestId(),
+                    group.getItemCount(),
+                    failure.results().getFailure(0)));
+            onComplete.run();
+            return;
+        }
         IndexMetadata index = group.getIndex();
         ShardSelector selector = selectorsByIndexId.computeIfAbsent(
                 index.indexId(), indexId -> new ShardSelector(peers.getLocalNodeName(), index));
@@ -106,6 +110,9 @@ public final class WriteService {
                 : selector.selectShard(peers.getMetadata(), group.getSourceBytes(), ShardLoop.getMonotonicMillis());
         ShardId shardId = new ShardId(index.indexId(), shardNumber);
         writers.get(loops.getLoopIndex(shardId))
-                .writeGroup(shardId, selector.getLoad(shardNumber), group, timeoutMillis, onComplete);
+                .writeGroup(shardId, selector.getLoad(shardNumber), group, timeoutMillis, () -> {
+                    failedShards.recordResponse(group);
+                    onComplete.run();
+                });
     }
 }

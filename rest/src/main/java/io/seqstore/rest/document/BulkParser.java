@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits and validates a bulk body in one pass. A malformed action line fails the request, because the lines after it
- * cannot be interpreted. Every other problem fails only its item.
+ * cannot be interpreted. Every other problem fails only its item. A body whose items need too much memory is returned in
+ * slices, of which the caller holds one at a time.
  */
 final class BulkParser {
     /** An item's share of the bookkeeping and of the response. */
@@ -29,7 +30,15 @@ final class BulkParser {
     private static final int MEMORY_BYTES_PER_QUOTED_BYTE = 8;
 
     private static final int MAX_ACTION_LINE_BYTES = 64 * 1024;
-    private static final int ITEMS_PER_RESERVATION = 256;
+    /** An id is held as a string, in its shard request and in the response. */
+    private static final int MEMORY_BYTES_PER_ID_CHARACTER = 4;
+
+    private static final int RESERVATION_STEP_BYTES = 100_000;
+    private static final long MAX_SLICE_BYTES = 64 << 20;
+
+    /** Each missing target costs a controller transaction, and those of one slice run together. */
+    private static final int MAX_SLICE_TARGET_COUNT = 1000;
+
     private static final Map<String, WriteAction> ACTIONS = Map.of(
             "index",
             WriteAction.INDEX,
@@ -40,17 +49,23 @@ final class BulkParser {
             "delete",
             WriteAction.DELETE);
     /** An update is atomic on its primary, so it never needs {@code retry_on_conflict}. */
-    private static final Set<String> OTHER_FIELD_NAMES = Set.of("_index", "_id", "_type", "retry_on_conflict");
+    private static final Set<String> OTHER_FIELD_NAMES =
+            Set.of("_index", "_id", "_type", "op_type", "retry_on_conflict");
 
     private final RequestBody body;
     private final Function<String, @Nullable String> parameters;
     private final byte[] bytes;
     private final int end;
     private final JsonValidator validator;
-    private final ActionLineCache recentLines;
-    private final WriteItems items;
+    private final int maxDocumentBytes;
     private final long memoryBytesPerItem;
+    private final long maxSliceBytes;
+    private ActionLineCache recentLines;
+    private WriteItems items;
     private int position;
+    private int earlierItemCount;
+    private long sliceBytes;
+    private long reservedBytes;
 
     /** @param parameters the request's parameters, which are the defaults of its items */
     BulkParser(RequestBody body, Function<String, @Nullable String> parameters, int maxDocumentBytes) {
@@ -62,6 +77,9 @@ final class BulkParser {
         validator = new JsonValidator(bytes, end, true);
         recentLines = new ActionLineCache(bytes, end);
         items = new WriteItems(bytes, maxDocumentBytes);
+        this.maxDocumentBytes = maxDocumentBytes;
+        // The largest body takes half of the limit.
+        maxSliceBytes = Math.min(MAX_SLICE_BYTES, body.getMemoryLimitBytes() / 4);
         long defaultsLength = 0;
         for (String name : List.of("index", "routing", "pipeline", "require_alias", "require_data_stream")) {
             defaultsLength += requireNonNullElse(parameters.apply(name), "").length();
@@ -69,18 +87,54 @@ final class BulkParser {
         memoryBytesPerItem = MEMORY_BYTES_PER_ITEM + MEMORY_BYTES_PER_QUOTED_BYTE * defaultsLength;
     }
 
-    WriteItems parseItems() {
-        while (position < end) {
+    /** Validates every action line, reserves the memory of the largest slice, and returns the first. */
+    WriteItems parseFirstSlice() {
+        fillSlice();
+        if (items.getItemCount() == 0) {
+            throw WriteHeader.createValidationError("the bulk request has no items");
+        }
+        if (!hasNextSlice()) {
+            return items;
+        }
+        while (hasNextSlice()) {
+            parseNextSlice();
+        }
+        position = body.getOffset();
+        return parseNextSlice();
+    }
+
+    boolean hasNextSlice() {
+        return position < end;
+    }
+
+    /** Does not fail after {@link #parseFirstSlice}. The last slice can be empty. */
+    WriteItems parseNextSlice() {
+        earlierItemCount += items.getItemCount();
+        recentLines = new ActionLineCache(bytes, end);
+        items = new WriteItems(bytes, maxDocumentBytes);
+        sliceBytes = 0;
+        fillSlice();
+        return items;
+    }
+
+    private void fillSlice() {
+        while (position < end
+                && sliceBytes <= maxSliceBytes
+                && items.getTargets().size() < MAX_SLICE_TARGET_COUNT) {
             if (bytes[position] == '\n') {
                 position++;
             } else {
                 parseItem();
             }
         }
-        if (items.getItemCount() == 0) {
-            throw WriteHeader.createValidationError("the bulk request has no items");
+    }
+
+    private void addSliceBytes(long byteCount) {
+        sliceBytes += byteCount;
+        if (sliceBytes - reservedBytes >= RESERVATION_STEP_BYTES) {
+            body.reserveMemory(sliceBytes - reservedBytes);
+            reservedBytes = sliceBytes;
         }
-        return items;
     }
 
     private void parseItem() {
@@ -98,13 +152,12 @@ final class BulkParser {
         } else {
             parseSource(header);
         }
-        if (items.getItemCount() % ITEMS_PER_RESERVATION == 0) {
-            body.reserveMemory(ITEMS_PER_RESERVATION * memoryBytesPerItem);
-        }
+        String id = header.item().id();
+        addSliceBytes(memoryBytesPerItem + (id == null ? 0 : (long) MEMORY_BYTES_PER_ID_CHARACTER * id.length()));
     }
 
     private void parseSource(WriteHeader header) {
-        int start = Math.min(position, end);
+        int start = validator.skipByteOrderMark(Math.min(position, end));
         try {
             int lineEnd = validator.validateDocument(start);
             items.addItem(header, start, lineEnd - start - (bytes[lineEnd - 1] == '\r' ? 1 : 0));
@@ -140,12 +193,13 @@ final class BulkParser {
             }
             Map<String, String> fields = new HashMap<>();
             int idOffset = readFields(parser, fields);
-            if (parser.nextToken() != JsonToken.END_OBJECT || parser.nextToken() != null) {
+            skipOtherMembers(parser, actionName);
+            if (parser.nextToken() != null) {
                 throw createMalformedLineError("expected the end of the line after action [" + actionName + "]");
             }
             WriteHeader header = createHeader(action, fields);
             if (header.failure() != null) {
-                body.reserveMemory((long) MEMORY_BYTES_PER_QUOTED_BYTE * (position - start));
+                addSliceBytes((long) MEMORY_BYTES_PER_QUOTED_BYTE * (position - start));
             } else if (position < end) {
                 recentLines.addLine(header, start, idOffset < 0 ? -1 : start + idOffset + 1, position);
             }
@@ -156,6 +210,22 @@ final class BulkParser {
                             ? invalid.getOriginalMessage()
                             : failure.toString());
         }
+    }
+
+    /** winston-elasticsearch adds a retry count after the action. A second action, or a misplaced field of the first, is an error. */
+    private void skipOtherMembers(JsonParser parser, @Nullable String actionName) throws IOException {
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            if (ACTIONS.containsKey(name) || name.startsWith("_") || isActionField(name)) {
+                throw createMalformedLineError(
+                        "expected the end of the line after action [" + actionName + "], found key [" + name + "]");
+            }
+            parser.nextToken();
+            parser.skipChildren();
+        }
+    }
+
+    private static boolean isActionField(String name) {
+        return OTHER_FIELD_NAMES.contains(name) || WriteHeader.OPTION_NAMES.contains(name);
     }
 
     /**
@@ -187,14 +257,23 @@ final class BulkParser {
     private WriteHeader createHeader(WriteAction action, Map<String, String> fields) {
         String indexName = fields.getOrDefault("_index", requireNonNullElse(parameters.apply("index"), ""));
         for (String name : fields.keySet()) {
-            if (!OTHER_FIELD_NAMES.contains(name) && !WriteHeader.OPTION_NAMES.contains(name)) {
+            if (!isActionField(name)) {
                 StoreException failure =
                         StoreException.ofIllegalArgument("bulk action parameter [" + name + "] is not supported");
                 return WriteItems.createFailedHeader(action, indexName, fields.get("_id"), failure);
             }
         }
+        String operationType = fields.get("op_type");
+        WriteAction selectedAction = operationType == null ? action : ACTIONS.get(operationType);
+        if (selectedAction == null
+                || (selectedAction != action
+                        && (action != WriteAction.INDEX || selectedAction != WriteAction.CREATE))) {
+            StoreException failure =
+                    StoreException.ofIllegalArgument("[op_type] [" + operationType + "] contradicts the action");
+            return WriteItems.createFailedHeader(action, indexName, fields.get("_id"), failure);
+        }
         return items.createHeader(
-                action,
+                selectedAction,
                 indexName,
                 fields.get("_id"),
                 name -> fields.containsKey(name) ? fields.get(name) : parameters.apply(name));
@@ -202,6 +281,6 @@ final class BulkParser {
 
     private StoreException createMalformedLineError(String problem) {
         return StoreException.ofIllegalArgument(
-                "malformed action line of bulk item " + (items.getItemCount() + 1) + ": " + problem);
+                "malformed action line of bulk item " + (earlierItemCount + items.getItemCount() + 1) + ": " + problem);
     }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.write.BulkResults;
+import io.seqstore.rest.http.CompressedBody;
 import io.seqstore.rest.http.RestResponse;
 import java.util.Map;
 
@@ -64,8 +65,12 @@ final class JsonOutput {
         results.writeGeneratedId(itemIndex, buffer.getBuffer(), start);
     }
 
+    void copyTo(CompressedBody target) {
+        target.appendBytes(buffer.getBuffer(), buffer.getLength());
+    }
+
     RestResponse toResponse(int status, boolean isFiltered) {
         return new RestResponse(
-                status, RestResponse.JSON_TYPE, buffer.getBuffer(), buffer.getLength(), Map.of(), isFiltered);
+                status, RestResponse.JSON_TYPE, buffer.getBuffer(), buffer.getLength(), Map.of(), isFiltered, null);
     }
 }

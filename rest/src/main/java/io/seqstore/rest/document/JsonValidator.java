@@ -7,7 +7,8 @@ import java.util.HexFormat;
 /**
  * Checks that bytes are one RFC 8259 JSON object in well-formed UTF-8, without decoding or allocating. Strings, which
  * are most of a log document, are scanned eight bytes at a time. Everything that it accepts is within Jackson's default
- * limits, so a stored source can always be parsed later. Not thread-safe.
+ * limits, so a stored source can always be parsed later. For the same reason it makes one change, in place: an unpaired
+ * surrogate in a field name becomes U+FFFD. Not thread-safe.
  */
 public final class JsonValidator {
     public static final int MAX_DEPTH = 100;
@@ -17,6 +18,7 @@ public final class JsonValidator {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int END_OF_INPUT = 0;
+    private static final byte[] REPLACEMENT_DIGITS = {'f', 'f', 'f', 'd'};
 
     private final byte[] bytes;
     private final int end;
@@ -47,6 +49,14 @@ public final class JsonValidator {
             throw createError(position, "the end of the document");
         }
         return position;
+    }
+
+    /** Returns the position after the UTF-8 byte order mark at {@code position}, if there is one. */
+    int skipByteOrderMark(int position) {
+        boolean hasMark = peekByte(position) == (byte) 0xEF
+                && peekByte(position + 1) == (byte) 0xBB
+                && peekByte(position + 2) == (byte) 0xBF;
+        return hasMark ? position + 3 : position;
     }
 
     private int peekByte(int position) {
@@ -212,16 +222,16 @@ public final class JsonValidator {
             case '"', '\\', '/', 'b', 'f', 'n', 'r', 't' -> position + 1;
             case 'u' -> {
                 char codeUnit = parseCodeUnit(position + 1);
-                // Truncated log messages contain unpaired surrogates, so only field names must pair them.
                 if (!isFieldName || !Character.isSurrogate(codeUnit)) {
                     yield position + 5;
                 }
-                if (peekByte(position + 5) != '\\'
-                        || peekByte(position + 6) != 'u'
-                        || !Character.isSurrogatePair(codeUnit, parseCodeUnit(position + 7))) {
-                    throw createError(position, "a surrogate pair");
+                if (peekByte(position + 5) == '\\'
+                        && peekByte(position + 6) == 'u'
+                        && Character.isSurrogatePair(codeUnit, parseCodeUnit(position + 7))) {
+                    yield position + 11;
                 }
-                yield position + 11;
+                System.arraycopy(REPLACEMENT_DIGITS, 0, bytes, position + 1, REPLACEMENT_DIGITS.length);
+                yield position + 5;
             }
             default -> throw createError(position, "an escape character");
         };

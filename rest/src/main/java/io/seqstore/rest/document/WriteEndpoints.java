@@ -3,24 +3,16 @@ package io.seqstore.rest.document;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
-import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestBody;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
-import io.seqstore.rest.indices.IndexParameters;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -28,15 +20,8 @@ import java.util.function.Supplier;
 public final class WriteEndpoints {
     /** Up to this size, parsing and compressing on the event loop costs less than changing threads. */
     private static final int MAX_INLINE_BYTES = 16 * 1024;
-    /** Far longer than a failover, because some shippers discard whatever fails. */
-    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-
-    private final Catalog catalog;
-    private final WriteService writeService;
-    private final Function<Collection<ShardId>, CompletableFuture<?>> refresher;
-    private final Executor workers;
+    private final RequestWriter.Services services;
     private final int maxDocumentBytes;
 
     /** @param refresher makes the acknowledged writes of some shards visible to searches */
@@ -46,10 +31,7 @@ public final class WriteEndpoints {
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
             Executor workers,
             int maxDocumentBytes) {
-        this.catalog = catalog;
-        this.writeService = writeService;
-        this.refresher = refresher;
-        this.workers = workers;
+        services = new RequestWriter.Services(catalog, writeService, refresher, workers);
         this.maxDocumentBytes = maxDocumentBytes;
     }
 
@@ -87,10 +69,15 @@ public final class WriteEndpoints {
 
     private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
         long startNanos = System.nanoTime();
-        return executeWrite(
+        RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ true);
+        BulkParser parser = new BulkParser(request.getBody(), request::getParameter, maxDocumentBytes);
+        return parseItems(
                 request,
-                new BulkParser(request.getBody(), request::getParameter, maxDocumentBytes)::parseItems,
-                response -> response.renderBulkResults(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+                parser::parseFirstSlice,
+                items -> parser.hasNextSlice()
+                        ? new SlicedBulk(parser, writer, request.getBody(), services.workers())
+                                .writeSlices(items, startNanos)
+                        : writeItems(request, writer, items, response -> response.renderBulkResults(startNanos)));
     }
 
     private CompletableFuture<RestResponse> indexDocument(RestRequest request) {
@@ -100,19 +87,20 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteAction action) {
-        return executeWrite(request, () -> parseDocument(request, action), WriteResponse::renderSingleResult);
+        RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ false);
+        return parseItems(
+                request,
+                () -> parseDocument(request, action),
+                items -> writeItems(request, writer, items, WriteResponse::renderSingleResult));
     }
 
     private WriteItems parseDocument(RestRequest request, WriteAction action) {
         RequestBody body = request.getBody();
         int end = body.getOffset() + body.getLength();
-        int markEnd = Math.min(end, body.getOffset() + BYTE_ORDER_MARK.length);
-        int start =
-                Arrays.equals(body.getArray(), body.getOffset(), markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
-                        ? markEnd
-                        : body.getOffset();
+        JsonValidator validator = new JsonValidator(body.getArray(), end, false);
+        int start = validator.skipByteOrderMark(body.getOffset());
         if (action != WriteAction.DELETE) {
-            new JsonValidator(body.getArray(), end, false).validateDocument(start);
+            validator.validateDocument(start);
         }
         WriteItems items = new WriteItems(body.getArray(), maxDocumentBytes);
         WriteHeader header = items.createHeader(
@@ -121,97 +109,36 @@ public final class WriteEndpoints {
         return items;
     }
 
-    private CompletableFuture<RestResponse> executeWrite(
-            RestRequest request, Supplier<WriteItems> parser, Function<WriteResponse, RestResponse> renderer) {
-        Duration timeout = request.getDurationParameter("timeout", DEFAULT_TIMEOUT);
-        String refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
-        request.getChoiceParameter("_source", "false");
-
-        Executor executor = request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : workers;
+    private CompletableFuture<RestResponse> parseItems(
+            RestRequest request,
+            Supplier<WriteItems> parser,
+            Function<WriteItems, CompletableFuture<RestResponse>> continuation) {
         return CompletableFuture.completedFuture(parser)
                 .thenComposeAsync(
                         pendingParser -> {
-                            WriteItems items = parseItems(pendingParser);
-                            CompletableFuture<BulkResults> written = writeItems(request, items, timeout);
-                            return (refresh.equals("false") ? written : written.thenCompose(this::refreshShards))
-                                    .thenApplyAsync(
-                                            results -> renderer.apply(new WriteResponse(
-                                                    items,
-                                                    results,
-                                                    request.getParameter("filter_path", ""),
-                                                    refresh.isEmpty() || refresh.equals("true"))),
-                                            executor);
+                            WriteItems items;
+                            try {
+                                items = pendingParser.get();
+                            } catch (StoreException e) {
+                                services.writeService().recordMalformedRequest();
+                                throw e;
+                            }
+                            return continuation.apply(items);
                         },
-                        executor);
+                        selectExecutor(request));
     }
 
-    private WriteItems parseItems(Supplier<WriteItems> parser) {
-        try {
-            return parser.get();
-        } catch (StoreException e) {
-            writeService.recordMalformedRequest();
-            throw e;
-        }
+    private CompletableFuture<RestResponse> writeItems(
+            RestRequest request,
+            RequestWriter writer,
+            WriteItems items,
+            Function<WriteResponse, RestResponse> renderer) {
+        return writer.writeItems(items)
+                .thenCompose(response -> writer.refreshShards(response.results()::getShardIds, response))
+                .thenApplyAsync(renderer, selectExecutor(request));
     }
 
-    private CompletableFuture<BulkResults> writeItems(RestRequest request, WriteItems items, Duration timeout) {
-        return resolveAndWrite(
-                        request, items, timeout, catalog.getMetadataAccess().getMetadata())
-                .thenCompose(results -> redirectRefusedItems(request, items, timeout, results));
-    }
-
-    /** Writes the items again that a primary refused because an alias had moved. Each round needs another move. */
-    private CompletableFuture<BulkResults> redirectRefusedItems(
-            RestRequest request, WriteItems items, Duration timeout, BulkResults results) {
-        int[] itemIndices = results.findAliasRefusals();
-        if (itemIndices.length == 0) {
-            return CompletableFuture.completedFuture(results);
-        }
-        return catalog.getMetadataAccess()
-                .fetchConfirmedMetadata()
-                .thenComposeAsync(
-                        metadata -> resolveAndWrite(request, items.renewTargets(itemIndices), timeout, metadata),
-                        workers)
-                .handle((repeated, failure) -> {
-                    if (failure != null) {
-                        results.failItems(itemIndices, StoreException.from(failure));
-                    } else {
-                        results.replaceResults(itemIndices, repeated);
-                    }
-                    return results;
-                })
-                .thenCompose(merged -> redirectRefusedItems(request, items, timeout, merged));
-    }
-
-    private CompletableFuture<BulkResults> resolveAndWrite(
-            RestRequest request, WriteItems items, Duration timeout, ClusterMetadata metadata) {
-        int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
-        List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
-        for (WriteTarget target : items.getTargets()) {
-            CompletableFuture<?> resolution = target.resolveIndex(catalog, metadata, request.getAuthorizer());
-            if (minimumCopies > 1) {
-                resolution = resolution.thenRunAsync(
-                        () -> target.waitForActiveShards(catalog, minimumCopies, timeout), Thread::startVirtualThread);
-            }
-            if (!resolution.isDone()) {
-                pendingTargets.add(resolution);
-            }
-        }
-        if (pendingTargets.isEmpty()) {
-            return writeService.executeBulk(items.toBulkWrite(), timeout);
-        }
-        return CompletableFuture.allOf(pendingTargets.toArray(CompletableFuture[]::new))
-                .thenComposeAsync(ignored -> writeService.executeBulk(items.toBulkWrite(), timeout), workers);
-    }
-
-    /** A failure becomes a 503 whatever its cause, because a 4xx would claim that the write was not applied. */
-    private CompletableFuture<BulkResults> refreshShards(BulkResults results) {
-        return refresher.apply(results.getShardIds()).handle((ignored, failure) -> {
-            if (failure != null) {
-                throw StoreException.ofUnavailableShard("the write is stored, but its refresh failed: "
-                        + StoreException.from(failure).getReason());
-            }
-            return results;
-        });
+    private Executor selectExecutor(RestRequest request) {
+        return request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : services.workers();
     }
 }

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The parsed items of one write request. Their sources stay in the request body. Not thread-safe. */
 final class WriteItems {
-    /** Each missing target costs a controller transaction. */
-    static final int MAX_TARGET_COUNT = 1000;
 
     private final byte[] body;
     private final int maxDocumentBytes;
@@ -56,12 +54,7 @@ final class WriteItems {
         } catch (StoreException failure) {
             return createFailedHeader(action, indexName, id, failure);
         }
-        WriteTarget target = targets.computeIfAbsent(name, WriteTarget::new);
-        if (targets.size() > MAX_TARGET_COUNT) {
-            throw new StoreException(
-                    413, "content_too_long_exception", "request writes to more than " + MAX_TARGET_COUNT + " indices");
-        }
-        return new WriteHeader(action, target, item, null);
+        return new WriteHeader(action, targets.computeIfAbsent(name, WriteTarget::new), item, null);
     }
 
     static WriteHeader createFailedHeader(
@@ -120,19 +113,23 @@ final class WriteItems {
         return selected;
     }
 
-    /** Requires every target to be resolved. */
-    BulkWrite toBulkWrite() {
-        BulkWrite bulk = new BulkWrite();
+    /**
+     * Requires every target to be resolved.
+     *
+     * @param isBulk whether an {@code index} action with an id may create a document in a data stream
+     */
+    BulkWrite toBulkWrite(BulkWrite.FailedShards failedShards, boolean isBulk) {
+        BulkWrite bulk = new BulkWrite(failedShards);
         for (Item item : items) {
             WriteHeader header = item.header;
+            WriteItem writeItem = isBulk ? header.target().adaptBulkItem(header.item()) : header.item();
             StoreException failure =
-                    item.failure != null ? item.failure : header.target().findFailure(header.item());
+                    item.failure != null ? item.failure : header.target().findFailure(writeItem);
             if (failure != null) {
                 bulk.addFailure(failure);
             } else {
                 WriteTarget target = header.target();
-                int itemIndex =
-                        bulk.addItem(target.getIndex(), header.item(), body, item.sourceOffset, item.sourceLength);
+                int itemIndex = bulk.addItem(target.getIndex(), writeItem, body, item.sourceOffset, item.sourceLength);
                 if (target.getAliasEpoch() != WriteRequest.NO_ALIAS) {
                     bulk.setAliasEpoch(itemIndex, target.getAliasEpoch());
                 }

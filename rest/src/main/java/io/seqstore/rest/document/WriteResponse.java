@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.rest.http.FilterPath;
 import io.seqstore.rest.http.RestResponse;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the results of one write request, with its {@code filter_path} applied. */
@@ -32,53 +33,75 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         return output.toResponse(ResultTemplate.getStatus(results.getOutcome(0)), true);
     }
 
-    /** Shippers search the response for substrings, so it has no whitespace and {@code errors} directly precedes {@code items}. */
-    RestResponse renderBulkResults(long tookMillis) {
-        failIfNothingSucceeded();
-        FilterPath filter = FilterPath.parse(filterPath);
+    /** What a bulk response says about all its items. */
+    static final class Summary {
+        private boolean hasFailure;
+        private boolean hasSuccess;
+        private boolean hasRenderedItem;
+        private @Nullable StoreException retryableFailure;
+
+        void addResults(BulkResults results) {
+            hasFailure |= results.hasFailures();
+            for (int i = 0; i < results.getItemCount() && !hasSuccess; i++) {
+                if (results.getOutcome(i) != WriteOutcome.FAILED) {
+                    hasSuccess = true;
+                    continue;
+                }
+                // A 503 wins over a 429, because a 429 promises that nothing was applied.
+                StoreException failure = results.getFailure(i);
+                if (failure.getStatus() >= 500 || (failure.getStatus() == 429 && retryableFailure == null)) {
+                    retryableFailure = failure;
+                }
+            }
+        }
+
+        /**
+         * Appends what precedes {@code items}. Shippers search the response for substrings, so it has no whitespace and {@code errors}
+         * comes last. Several discard failed items but retry a failed request, so this throws if no item succeeded and one can be retried.
+         */
+        void appendOpening(JsonOutput output, String filterPath, long startNanos) {
+            if (!hasSuccess && retryableFailure != null) {
+                throw retryableFailure;
+            }
+            FilterPath filter = FilterPath.parse(filterPath);
+            output.appendRaw("{");
+            if (filter.enterField("took").includesValue()) {
+                output.appendRaw("\"took\":")
+                        .appendNumber(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            }
+            if (filter.enterField("errors").includesValue()) {
+                output.appendRaw((filter.enterField("took").includesValue() ? "," : "") + "\"errors\":" + hasFailure);
+            }
+        }
+
+        String getClosing() {
+            return hasRenderedItem ? "]}" : "}";
+        }
+    }
+
+    /** Renders a bulk that has only these items. */
+    RestResponse renderBulkResults(long startNanos) {
+        Summary summary = new Summary();
+        summary.addResults(results);
         int itemBytes = filterPath.isEmpty()
                 ? EXPECTED_RESULT_BYTES
                         + items.getHeader(0).target().getIndexName().length()
                 : 32;
-        JsonOutput output =
-                new JsonOutput(64 + Math.min(items.getItemCount(), 1 << 16) * Math.min(itemBytes, 256)).appendRaw("{");
-        String separator = "";
-        if (filter.enterField("took").includesValue()) {
-            output.appendRaw("\"took\":").appendNumber(tookMillis);
-            separator = ",";
-        }
-        if (filter.enterField("errors").includesValue()) {
-            output.appendRaw(separator + "\"errors\":" + results.hasFailures());
-            separator = ",";
-        }
-        boolean hasItems = appendItems(output, separator + "\"items\":[", filter.enterField("items"));
-        return output.appendRaw(hasItems ? "]}" : "}").toResponse(200, true);
+        JsonOutput output = new JsonOutput(64 + Math.min(items.getItemCount(), 1 << 16) * Math.min(itemBytes, 256));
+        summary.appendOpening(output, filterPath, startNanos);
+        appendItems(output, summary);
+        return output.appendRaw(summary.getClosing()).toResponse(200, true);
     }
 
-    /**
-     * Several shippers discard failed items but retry a failed request, which is safe when no item succeeded. A 503 wins
-     * over a 429, because a 429 promises that nothing was applied.
-     */
-    private void failIfNothingSucceeded() {
-        StoreException retryable = null;
-        for (int i = 0; i < items.getItemCount(); i++) {
-            if (results.getOutcome(i) != WriteOutcome.FAILED) {
-                return;
-            }
-            StoreException failure = results.getFailure(i);
-            if (failure.getStatus() >= 500 || (failure.getStatus() == 429 && retryable == null)) {
-                retryable = failure;
-            }
-        }
-        if (retryable != null) {
-            throw retryable;
-        }
-    }
-
-    /** Writes {@code opening} before the first item that the filter keeps, and returns whether there was one. */
-    private boolean appendItems(JsonOutput output, String opening, FilterPath itemFilter) {
+    /** Appends the items that the filter keeps. The first of the whole response opens the array. */
+    void appendItems(JsonOutput output, Summary summary) {
+        FilterPath filter = FilterPath.parse(filterPath);
+        FilterPath itemFilter = filter.enterField("items");
+        boolean followsField = filter.enterField("took").includesValue()
+                || filter.enterField("errors").includesValue();
         byte[] comma = {','};
-        byte[] separator = opening.getBytes(UTF_8);
+        byte[] separator =
+                summary.hasRenderedItem ? comma : ((followsField ? "," : "") + "\"items\":[").getBytes(UTF_8);
         RecentTemplate[] recentTemplates = new RecentTemplate[ACTION_COUNT * OUTCOME_COUNT];
         for (int i = 0; i < items.getItemCount(); i++) {
             WriteHeader header = items.getHeader(i);
@@ -97,7 +120,7 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
                 separator = comma;
             }
         }
-        return separator.length == comma.length;
+        summary.hasRenderedItem = separator.length == comma.length;
     }
 
     /** {@code recentTemplates} has one entry per action and outcome, so that a mixed bulk rarely uses the shared cache. */

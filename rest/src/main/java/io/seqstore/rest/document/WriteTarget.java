@@ -3,6 +3,8 @@ package io.seqstore.rest.document;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
@@ -126,6 +128,16 @@ final class WriteTarget {
 
     long getAliasEpoch() {
         return aliasEpoch;
+    }
+
+    /** Copy tools such as elasticdump send {@code index} with an id, and exit with status 0 if every item is refused. */
+    WriteItem adaptBulkItem(WriteItem item) {
+        return isDataStream
+                        && item.action() == WriteAction.INDEX
+                        && item.versionType() == VersionType.INTERNAL
+                        && item.ifSeqNo() == Operation.NO_SEQ_NO
+                ? WriteItem.of(WriteAction.CREATE, item.id(), item.routing())
+                : item;
     }
 
     /** Returns why {@code item} cannot be written to this target, or null if it can. */

@@ -1,13 +1,15 @@
 package io.seqstore.rest.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -247,7 +249,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private FullHttpResponse encodeResponse(HttpExchange current, RestResponse response) {
+    private HttpResponse encodeResponse(HttpExchange current, RestResponse response) {
         services.statistics().recordResponse(response.status());
         current.isKeepAlive &= !isDraining;
         return current.encodeResponse(response);
@@ -255,7 +257,36 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void sendResponse(ChannelHandlerContext context, HttpExchange current, RestResponse response) {
         enterState(State.WRITING);
-        context.writeAndFlush(encodeResponse(current, response)).addListener(write -> {
+        ChannelFuture write = context.writeAndFlush(encodeResponse(current, response));
+        CompressedBody remainder = response.remainder();
+        continueResponse(
+                context,
+                current,
+                remainder,
+                remainder == null
+                        ? write
+                        : context.writeAndFlush(
+                                new DefaultHttpContent(Unpooled.wrappedBuffer(response.body(), 0, response.length()))));
+    }
+
+    /** Sends the next chunk of {@code remainder} once {@code write} is complete, so that only one is expanded at a time. */
+    private void continueResponse(
+            ChannelHandlerContext context,
+            HttpExchange current,
+            @Nullable CompressedBody remainder,
+            ChannelFuture write) {
+        write.addListener(_ -> {
+            if (write.isSuccess() && remainder != null) {
+                context.executor().execute(() -> {
+                    byte[] chunk = remainder.pollChunk();
+                    Object content = chunk == null
+                            ? LastHttpContent.EMPTY_LAST_CONTENT
+                            : new DefaultHttpContent(Unpooled.wrappedBuffer(chunk));
+                    continueResponse(
+                            context, current, chunk == null ? null : remainder, context.writeAndFlush(content));
+                });
+                return;
+            }
             if (!write.isSuccess()) {
                 current.request.notifyResponseLoss();
             }

@@ -3,12 +3,13 @@ package io.seqstore.rest.http;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -106,7 +107,8 @@ final class HttpExchange {
         boolean isPretty = !request.getParameter("pretty", "false").equals("false");
         if ((!isPretty && filter.includesSubtree())
                 || !response.contentType().equals(RestResponse.JSON_TYPE)
-                || response.length() == 0) {
+                || response.length() == 0
+                || response.remainder() != null) {
             return CompletableFuture.completedFuture(response);
         }
         return CompletableFuture.supplyAsync(
@@ -117,12 +119,13 @@ final class HttpExchange {
 
     private CompletableFuture<RestResponse> decodeAndInvokeHandler(String encoding) {
         switch (encoding.toLowerCase(Locale.ROOT)) {
-            case "gzip", "x-gzip" -> request.getBody().decompress(true);
-            case "deflate" -> request.getBody().decompress(false);
+            case "gzip", "x-gzip" -> request.getBody().decompress(RequestBody.Encoding.GZIP);
+            case "deflate" -> request.getBody().decompress(RequestBody.Encoding.DEFLATE);
+            case "zstd" -> request.getBody().decompress(RequestBody.Encoding.ZSTD);
             case "identity" -> {}
             default ->
                 throw StoreException.ofIllegalArgument(
-                        "Content-Encoding [" + encoding + "] is not supported; use gzip or deflate");
+                        "Content-Encoding [" + encoding + "] is not supported; use gzip, deflate or zstd");
         }
         return invokeHandler();
     }
@@ -149,13 +152,21 @@ final class HttpExchange {
         }
     }
 
-    FullHttpResponse encodeResponse(RestResponse response) {
+    /** The result is complete unless the response has a remainder, in which case it has no body yet. */
+    HttpResponse encodeResponse(RestResponse response) {
+        CompressedBody remainder = response.remainder();
         HttpHeaders headers = new DefaultHttpHeaders()
                 .add(PRODUCT_HEADER, PRODUCT)
                 .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, response.length());
+                .add(
+                        HttpHeaderNames.CONTENT_LENGTH,
+                        Long.toString(response.length() + (remainder == null ? 0 : remainder.getLengthBytes())));
         response.headers().forEach(headers::add);
         HttpUtil.setKeepAlive(headers, isKeepAlive ? head.protocolVersion() : HttpVersion.HTTP_1_1, isKeepAlive);
+        if (remainder != null) {
+            return new DefaultHttpResponse(
+                    HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), headers);
+        }
         return new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),

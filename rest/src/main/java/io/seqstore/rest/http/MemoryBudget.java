@@ -38,6 +38,14 @@ public final class MemoryBudget {
         }
     }
 
+    long getLimitBytes() {
+        return limitBytes;
+    }
+
+    void chargeBytes(long byteCount) {
+        reservedBytes.addAndGet(byteCount);
+    }
+
     void releaseBytes(long byteCount) {
         reservedBytes.addAndGet(-byteCount);
     }

@@ -1,5 +1,6 @@
 package io.seqstore.rest.http;
 
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -8,6 +9,7 @@ import io.seqstore.common.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 
 /**
@@ -23,6 +25,15 @@ public final class RequestBody {
     private static final int MAX_CAPACITY_FACTOR = 32;
 
     private static final int INFLATE_STEP_BYTES = 16 * 1024;
+
+    /** The limit of RFC 9659. The window is native memory, outside the budget. */
+    private static final int MAX_ZSTD_WINDOW_BITS = 23;
+
+    enum Encoding {
+        GZIP,
+        DEFLATE,
+        ZSTD
+    }
 
     private final int maxLengthBytes;
     private MemoryBudget budget;
@@ -66,6 +77,18 @@ public final class RequestBody {
         }
     }
 
+    /** As {@link #reserveMemory}, for a request that has had an effect and must not fail. An excess refuses other requests. */
+    synchronized void chargeMemory(long byteCount) {
+        if (!isReleased) {
+            budget.chargeBytes(byteCount);
+            reservedBytes += byteCount;
+        }
+    }
+
+    public long getMemoryLimitBytes() {
+        return budget.getLimitBytes();
+    }
+
     /** Requires that no memory is reserved yet. */
     void setBudget(MemoryBudget routeBudget) {
         budget = routeBudget;
@@ -107,17 +130,27 @@ public final class RequestBody {
     }
 
     /** Replaces the body with its decompressed form, which is subject to the same length limit. */
-    void decompress(boolean isGzip) {
+    void decompress(Encoding encoding) {
         ByteBuf compressed = buffer;
+        int compressedCapacityBytes = compressed.capacity();
         buffer = Unpooled.EMPTY_BUFFER;
         // The gzip trailer holds the decompressed length. It is only a hint for the first allocation.
-        long expectedBytes = isGzip && compressed.writerIndex() > 4
+        long expectedBytes = encoding == Encoding.GZIP && compressed.writerIndex() > 4
                 ? compressed.getUnsignedIntLE(compressed.writerIndex() - 4)
                 : INFLATE_STEP_BYTES;
         declaredLengthBytes = 0;
         try (InputStream source = new ByteBufInputStream(compressed, true);
-                InputStream input =
-                        isGzip ? new GZIPInputStream(source, INFLATE_STEP_BYTES) : new InflaterInputStream(source)) {
+                InputStream input = switch (encoding) {
+                    case GZIP -> new GZIPInputStream(source, INFLATE_STEP_BYTES);
+                    case DEFLATE ->
+                        new InflaterInputStream(source, new Inflater(/* nowrap= */ !hasZlibHeader(compressed))) {
+                            @Override
+                            public void close() {
+                                inf.end();
+                            }
+                        };
+                    case ZSTD -> new ZstdInputStreamNoFinalizer(source).setLongMax(MAX_ZSTD_WINDOW_BITS);
+                }) {
             ensureCapacity(Math.min(
                             expectedBytes,
                             Math.min(maxLengthBytes, (long) MAX_CAPACITY_FACTOR * compressed.writerIndex()))
@@ -129,6 +162,12 @@ public final class RequestBody {
         } catch (IOException failure) {
             throw StoreException.ofIllegalArgument("cannot decompress the request body: " + failure);
         }
+        chargeMemory(-compressedCapacityBytes);
+    }
+
+    /** HTTP's {@code deflate} is the zlib format (RFC 1950), but some clients send only the raw stream within it. */
+    private static boolean hasZlibHeader(ByteBuf body) {
+        return body.writerIndex() >= 2 && (body.getByte(0) & 0x0F) == 8 && body.getUnsignedShort(0) % 31 == 0;
     }
 
     /** Sets an idempotent action that runs once the response has been written, or has failed. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,9 +22,16 @@ import org.slf4j.LoggerFactory;
  *
  * @param length the number of leading bytes of {@code body} to send
  * @param isFiltered whether the handler has already applied {@code filter_path}
+ * @param remainder follows {@code body}; such a response is sent unformatted
  */
 public record RestResponse(
-        int status, String contentType, byte[] body, int length, Map<String, String> headers, boolean isFiltered) {
+        int status,
+        String contentType,
+        byte[] body,
+        int length,
+        Map<String, String> headers,
+        boolean isFiltered,
+        @Nullable CompressedBody remainder) {
     public static final String JSON_TYPE = "application/json";
 
     private static final int MAX_UNCHARGED_BYTES = 16 * 1024;
@@ -62,7 +70,7 @@ public record RestResponse(
     }
 
     public static RestResponse ofBytes(int status, String contentType, byte[] body) {
-        return new RestResponse(status, contentType, body, body.length, Map.of(), false);
+        return new RestResponse(status, contentType, body, body.length, Map.of(), false, null);
     }
 
     static RestResponse ofError(Throwable failure) {
@@ -90,7 +98,11 @@ public record RestResponse(
     public RestResponse withHeader(String name, String value) {
         Map<String, String> updated = new HashMap<>(headers);
         updated.put(name, value);
-        return new RestResponse(status, contentType, body, length, updated, isFiltered);
+        return new RestResponse(status, contentType, body, length, updated, isFiltered, remainder);
+    }
+
+    public RestResponse withRemainder(CompressedBody bytes) {
+        return new RestResponse(status, contentType, body, length, headers, isFiltered, bytes);
     }
 
     private JsonNode parseBody() throws IOException {
@@ -120,6 +132,6 @@ public record RestResponse(
             generator.writeTree(kept == null ? Json.MAPPER.createObjectNode() : kept);
             generator.writeRaw(isPretty ? "\n" : "");
         });
-        return new RestResponse(status, contentType, formatted.body, formatted.length, headers, true);
+        return new RestResponse(status, contentType, formatted.body, formatted.length, headers, true, null);
     }
 }

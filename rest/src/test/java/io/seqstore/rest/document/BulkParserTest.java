@@ -68,7 +68,7 @@ class BulkParserTest {
                 new RequestBody(new MemoryBudget("http.max_in_flight_bytes", 1 << 20), 1 << 20, bytes.length);
         body.appendChunk(Unpooled.wrappedBuffer(bytes));
         try {
-            WriteItems items = new BulkParser(body, Map.of("index", "default")::get, 1 << 20).parseItems();
+            WriteItems items = new BulkParser(body, Map.of("index", "default")::get, 1 << 20).parseFirstSlice();
             return IntStream.range(0, items.getItemCount())
                     .mapToObj(items::getHeader)
                     .map(header -> header.action() + " " + header.target().getIndexName() + " " + header.item() + " "

@@ -1,5 +1,6 @@
 package io.seqstore.rest.document;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -107,7 +108,9 @@ class JsonValidatorTest {
 
     /** Jackson tolerates overlong UTF-8 and guesses UTF-16 from NUL bytes, so the JDK's decoder checks the encoding. */
     private static boolean isAcceptedByJackson(byte[] document) {
-        try (JsonParser parser = JACKSON.createParser(document)) {
+        // Jackson refuses an unpaired surrogate in a field name, which is valid JSON.
+        String withoutSurrogates = new String(document, ISO_8859_1).replaceAll("\\\\u[dD][89a-fA-F]", "\\\\uff");
+        try (JsonParser parser = JACKSON.createParser(withoutSurrogates.getBytes(ISO_8859_1))) {
             String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(document)).toString();
             if (text.indexOf(0) >= 0 || parser.nextToken() != JsonToken.START_OBJECT) {
                 return false;

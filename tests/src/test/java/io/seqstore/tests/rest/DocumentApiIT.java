@@ -304,14 +304,12 @@ class DocumentApiIT extends SharedCluster {
         first.checkError("POST /limits/_bulk " + "\n".repeat(40 << 20), 413, "http.max_content_length");
         assertThat(postCompressedBulk("/limits/_bulk", " ".repeat(300 << 20)).status())
                 .isEqualTo(413);
-        first.checkError(
-                "POST /limits/_bulk " + "{'index':{}}\n{}\n".repeat(1_000_000), 413, "http.max_in_flight_bytes");
+
         first.checkError(
                 "POST /limits/_mget {'docs':[" + "{},".repeat(6_000_000) + "{}]}",
                 413,
                 "http.max_in_flight_read_bytes");
-        first.checkStatus(
-                "POST /limits/_bulk?pipeline=" + "p".repeat(10_000) + " " + "{'index':{}}\n{}\n".repeat(50_000), 413);
+
         String line = "{'index':{}}\n{'text':'" + "a".repeat(1000) + "'}\n";
         first.checkText("POST /limits/_bulk?filter_path=errors " + line.repeat(20_000), "{'errors':false}");
         assertThat(first.countDocuments("limits")).isEqualTo(20_003);

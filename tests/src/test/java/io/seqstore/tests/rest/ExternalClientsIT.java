@@ -98,6 +98,54 @@ class ExternalClientsIT extends SharedCluster {
         }
     }
 
+    @Test
+    void migratesDataStreamFromOpenSearchWithElasticdump() throws Exception {
+        try (OpenSearchServer openSearch = OpenSearchServer.start()) {
+            RestChecker source = new RestChecker(openSearch.getClient());
+            for (RestChecker target : List.of(source, first)) {
+                target.sendRequest("PUT /_index_template/copied {'index_patterns':['logs-copied-*'],'data_stream':{}}");
+            }
+            source.sendRequest(IntStream.range(0, 3000)
+                    .mapToObj(i -> "{'create':{}}\n{'@timestamp':'2026-01-01T00:00:00Z','number':" + i + "}\n")
+                    .collect(Collectors.joining("", "POST /logs-copied-default/_bulk?refresh=true ", "")));
+
+            // The second pass stands for a copy that is repeated after an interruption.
+            for (int pass = 0; pass < 2; pass++) {
+                runProgram(
+                        TOOLS + "/javascript/node_modules/.bin/elasticdump",
+                        "--input=" + source.client().getBaseUrl() + "/logs-copied-default",
+                        "--output=" + first.client().getBaseUrl() + "/logs-copied-default",
+                        "--type=data",
+                        "--limit=1000");
+            }
+
+            String search =
+                    "GET /logs-copied-default/_search?size=5000&sort=number&filter_path=hits.hits._id,hits.hits._source";
+            assertThat(second.countDocuments("logs-copied-default")).isEqualTo(3000);
+            assertThat(second.sendRequest(search)).isEqualTo(source.sendRequest(search));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pino", "winston"})
+    void storesEveryLineOfANodeLoggingLibrary(String library) throws Exception {
+        String index = "logs-" + library + "-default";
+        startProgram(
+                "node",
+                SCRIPTS + "log-transport.cjs",
+                TOOLS + "/log-transports/node_modules",
+                library,
+                first.client().getBaseUrl(),
+                index,
+                "1000");
+
+        Polling.waitUntil("all lines", () -> second.countDocuments(index + "*") >= 1000);
+
+        assertThat(second.sendRequest("GET /" + index + "/_search?size=2000").findValuesAsText("number"))
+                .hasSize(1000)
+                .doesNotHaveDuplicates();
+    }
+
     /** rsyslog discards whatever fails, so every line arrives only if the server hides the failover. */
     @ParameterizedTest
     @CsvSource({"on,2000", "off,50"})

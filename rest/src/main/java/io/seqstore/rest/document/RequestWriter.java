@@ -1,0 +1,122 @@
+package io.seqstore.rest.document;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.write.BulkResults;
+import io.seqstore.node.write.BulkWrite;
+import io.seqstore.node.write.WriteService;
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.indices.IndexParameters;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Resolves the targets of one request's items, writes the items, and refreshes their shards if the request asks for it. */
+final class RequestWriter {
+    /** Far longer than a failover, because some shippers discard whatever fails. */
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Services services;
+    private final RestRequest request;
+    private final boolean isBulk;
+    private final Duration timeout;
+    private final String refresh;
+    private final int minimumCopies;
+    private final BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
+
+    /** @param refresher makes the acknowledged writes of some shards visible to searches */
+    record Services(
+            Catalog catalog,
+            WriteService writeService,
+            Function<Collection<ShardId>, CompletableFuture<?>> refresher,
+            Executor workers) {}
+
+    RequestWriter(Services services, RestRequest request, boolean isBulk) {
+        this.services = services;
+        this.request = request;
+        this.isBulk = isBulk;
+        timeout = request.getDurationParameter("timeout", DEFAULT_TIMEOUT);
+        refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
+        minimumCopies = IndexParameters.getMinimumActiveCopies(request);
+        request.getChoiceParameter("_source", "false");
+    }
+
+    /** The result completes on a shard's thread, so its dependents must not block. */
+    CompletableFuture<WriteResponse> writeItems(WriteItems items) {
+        return resolveAndWrite(items, services.catalog.getMetadataAccess().getMetadata())
+                .thenCompose(results -> redirectRefusedItems(items, results))
+                .thenApply(results -> new WriteResponse(
+                        items,
+                        results,
+                        request.getParameter("filter_path", ""),
+                        refresh.isEmpty() || refresh.equals("true")));
+    }
+
+    /** A failure becomes a 503 whatever its cause, because a 4xx would claim that the write was not applied. */
+    <T> CompletableFuture<T> refreshShards(Supplier<Set<ShardId>> shardIds, T result) {
+        if (refresh.equals("false")) {
+            return CompletableFuture.completedFuture(result);
+        }
+        return services.refresher.apply(shardIds.get()).handle((ignored, failure) -> {
+            if (failure != null) {
+                throw StoreException.ofUnavailableShard("the write is stored, but its refresh failed: "
+                        + StoreException.from(failure).getReason());
+            }
+            return result;
+        });
+    }
+
+    /** Writes the items again that a primary refused because an alias had moved. Each round needs another move. */
+    private CompletableFuture<BulkResults> redirectRefusedItems(WriteItems items, BulkResults results) {
+        int[] itemIndices = results.findAliasRefusals();
+        if (itemIndices.length == 0) {
+            return CompletableFuture.completedFuture(results);
+        }
+        return services.catalog
+                .getMetadataAccess()
+                .fetchConfirmedMetadata()
+                .thenComposeAsync(
+                        metadata -> resolveAndWrite(items.renewTargets(itemIndices), metadata), services.workers)
+                .handle((repeated, failure) -> {
+                    if (failure != null) {
+                        results.failItems(itemIndices, StoreException.from(failure));
+                    } else {
+                        results.replaceResults(itemIndices, repeated);
+                    }
+                    return results;
+                })
+                .thenCompose(merged -> redirectRefusedItems(items, merged));
+    }
+
+    private CompletableFuture<BulkResults> resolveAndWrite(WriteItems items, ClusterMetadata metadata) {
+        List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
+        for (WriteTarget target : items.getTargets()) {
+            CompletableFuture<?> resolution = target.resolveIndex(services.catalog, metadata, request.getAuthorizer());
+            if (minimumCopies > 1) {
+                resolution = resolution.thenRunAsync(
+                        () -> target.waitForActiveShards(services.catalog, minimumCopies, timeout),
+                        Thread::startVirtualThread);
+            }
+            if (!resolution.isDone()) {
+                pendingTargets.add(resolution);
+            }
+        }
+        if (pendingTargets.isEmpty()) {
+            return executeBulk(items);
+        }
+        return CompletableFuture.allOf(pendingTargets.toArray(CompletableFuture[]::new))
+                .thenComposeAsync(_ -> executeBulk(items), services.workers);
+    }
+
+    private CompletableFuture<BulkResults> executeBulk(WriteItems items) {
+        return services.writeService.executeBulk(items.toBulkWrite(failedShards, isBulk), timeout);
+    }
+}

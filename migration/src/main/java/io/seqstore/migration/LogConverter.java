@@ -1,7 +1,9 @@
 package io.seqstore.migration;
 
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.raft.EntryId;
 import io.seqstore.controller.raft.RaftLog;
@@ -12,6 +14,7 @@ import io.seqstore.migration.ratis.RatisDirectory;
 import io.seqstore.migration.ratis.RatisEntry;
 import io.seqstore.migration.v1.ReplicatedState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -29,9 +32,9 @@ final class LogConverter {
     private VersionHistory history = VersionHistory.EMPTY;
     private ControllerState state;
 
-    private LogConverter(ReplicatedState source) {
+    LogConverter(ReplicatedState source) {
         this.source = source;
-        metadata = ClusterMetadata.EMPTY.applyDelta(MetadataConverter.convertDelta(source.exportMetadata()));
+        metadata = ClusterMetadata.EMPTY.applyDelta(convertDelta(source.exportMetadata()));
         // Nodes have stored these checksums, and present them to detect a rollback.
         long version = metadata.getVersion() - source.getSnapshotChecksums().size();
         for (int checksum : source.getSnapshotChecksums()) {
@@ -63,15 +66,25 @@ final class LogConverter {
         return new RaftLog(directory.getTerm(), directory.getVotedFor(), convertedSnapshot, entries);
     }
 
-    private byte[] convertCommands(byte[] commands) {
+    byte[] convertCommands(byte[] commands) {
         var delta = source.applyEntry(commands);
         if (delta != null) {
-            metadata = metadata.applyDelta(MetadataConverter.convertDelta(delta));
+            metadata = metadata.applyDelta(convertDelta(delta));
             history = history.appendVersion(delta.version(), source.getVersionChecksum());
         }
         ControllerState base = state;
         state = buildState();
         return state.computeChangeFrom(base).writeTo(new WireWriter()).toByteArray();
+    }
+
+    private MetadataDelta convertDelta(io.seqstore.migration.v1.MetadataDelta delta) {
+        Set<ShardId> shardsWithLostMetadata = new HashSet<>();
+        source.visitPendingShards((shardId, metadataLost) -> {
+            if (metadataLost) {
+                shardsWithLostMetadata.add(shardId);
+            }
+        });
+        return MetadataConverter.convertDelta(delta, shardsWithLostMetadata);
     }
 
     private ControllerState buildState() {
@@ -85,7 +98,7 @@ final class LogConverter {
         return builder.buildState(metadata, source.getTimeMillis(), history);
     }
 
-    private byte[] encodeState() {
+    byte[] encodeState() {
         WireWriter writer = new WireWriter();
         state.writeSnapshot(writer);
         return writer.toByteArray();

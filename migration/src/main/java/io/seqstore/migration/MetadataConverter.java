@@ -1,6 +1,7 @@
 package io.seqstore.migration;
 
 import io.seqstore.common.Release;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.EntryKey;
@@ -15,6 +16,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -26,9 +28,14 @@ final class MetadataConverter {
     /** Makes the nodes decide the dynamic field types of an index from the lists that its shards kept. */
     private static final String UNDECIDED_FIELDS_JSON = "{\"upgrading\":true}";
 
+    /** After a loss of metadata, the release skipped terms only at the next promotion. They are now skipped at once. */
+    private static final long SKIPPED_TERM_COUNT = 10_000_000;
+
     private MetadataConverter() {}
 
-    static MetadataDelta convertDelta(io.seqstore.migration.v1.MetadataDelta delta) {
+    /** A shard's record changes whenever it enters or leaves {@code shardsWithLostMetadata}. */
+    static MetadataDelta convertDelta(
+            io.seqstore.migration.v1.MetadataDelta delta, Set<ShardId> shardsWithLostMetadata) {
         return new MetadataDelta(
                 delta.baseVersion(),
                 delta.version(),
@@ -37,7 +44,9 @@ final class MetadataConverter {
                 delta.deletedNodes(),
                 convertAll(delta.changedIndices(), MetadataConverter::convertIndex),
                 delta.deletedIndexIds(),
-                convertAll(delta.changedShards(), MetadataConverter::convertShard),
+                convertAll(
+                        delta.changedShards(),
+                        shard -> convertShard(shard, shardsWithLostMetadata.contains(shard.shardId()))),
                 Stream.concat(
                                 delta.changedEntries().stream()
                                         .map(entry -> new MetadataEntry(
@@ -85,10 +94,10 @@ final class MetadataConverter {
     }
 
     /** The release recorded no evidence that a removed copy is complete, so none is eligible. */
-    private static ShardMetadata convertShard(io.seqstore.migration.v1.ShardMetadata shard) {
+    private static ShardMetadata convertShard(io.seqstore.migration.v1.ShardMetadata shard, boolean metadataLost) {
         return new ShardMetadata(
                 shard.shardId(),
-                shard.primaryTerm(),
+                shard.primaryTerm() + (metadataLost && !shard.assignedCopies().isEmpty() ? SKIPPED_TERM_COUNT : 0),
                 shard.primaryNode(),
                 shard.inSyncVersion(),
                 shard.historyId(),

@@ -1,15 +1,16 @@
-package io.seqstore.migration.v1;
+package io.seqstore.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.migration.v1.ReplicatedState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
-class ReplicatedStateTest {
+class LogConverterTest {
     /**
      * The classes of commit 8bc1a31 wrote the fixture: 3,000 random entries with every kind of command on 20 nodes, each
      * followed by a snapshot that is empty except after every 200th.
@@ -21,17 +22,19 @@ class ReplicatedStateTest {
             log = new WireReader(input.readAllBytes());
         }
         var fromStart = new ReplicatedState();
+        var converter = new LogConverter(fromStart);
         var fromSnapshot = new ReplicatedState();
         int snapshotCount = 0;
         while (log.hasRemaining()) {
             byte[] entry = log.readByteArray();
-            fromStart.applyEntry(entry);
+            converter.convertCommands(entry);
             fromSnapshot.applyEntry(entry);
             byte[] snapshot = log.readByteArray();
             if (snapshot.length > 0) {
                 var expected = new ReplicatedState(new WireReader(snapshot));
                 assertThat(listParts(fromStart)).isEqualTo(listParts(expected));
                 assertThat(listParts(fromSnapshot)).isEqualTo(listParts(expected));
+                assertThat(converter.encodeState()).isEqualTo(new LogConverter(expected).encodeState());
                 fromSnapshot = expected;
                 snapshotCount++;
             }

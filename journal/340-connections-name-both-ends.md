@@ -21,6 +21,14 @@ A refused request was certainly not delivered, which lets a write retry without 
 closes the socket after its refusal, because a close with unread input resets the connection and can lose the reason. The
 sender closes it, or the 10 s handshake timeout does. Refusals are logged once a minute each.
 
+## In the simulator
+
+The fault `ADDRESS_REUSE` sends a stopped controller's connections to another, where the transport's own `Handshake` decides.
+Raft messages name their sender, so the double count of 0.1.0 cannot recur with the new library even without the rule. The
+rule still matters: a controller with an erased disk asks all the others for their state before it votes, and one peer could
+answer for both. With the mutation `ACCEPT_CONNECTION_FOR_ANOTHER_NODE`, it then elects a peer that lacks committed
+entries. The nodes notice the loss, and the cluster serves no metadata until an operator accepts it.
+
 ## Refusing release 0.1.0
 
 The first version raised the handshake's version number. Release 0.1.0 then closes the connection without a reply, so neither

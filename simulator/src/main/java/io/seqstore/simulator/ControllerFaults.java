@@ -19,6 +19,7 @@ final class ControllerFaults {
 
     private enum Kind {
         KILL,
+        ADDRESS_REUSE,
         GRACEFUL_STOP,
         POWER_LOSS,
         POWER_LOSS_EVERYWHERE,
@@ -55,6 +56,13 @@ final class ControllerFaults {
         scheduler.traceEvent("fault", kind, machine.getName());
         switch (kind) {
             case KILL -> stopAndRestart(machine, machine::killProcess);
+            case ADDRESS_REUSE -> {
+                stopAndRestart(machine, machine::killProcess);
+                cluster.getNetwork()
+                        .reassignAddress(
+                                machine.getName(),
+                                scheduler.drawElement(machines).getName());
+            }
             case GRACEFUL_STOP -> machine.stopGracefully(machine::startProcess);
             case POWER_LOSS -> stopAndRestart(machine, machine::cutPower);
             case POWER_LOSS_EVERYWHERE -> machines.forEach(each -> stopAndRestart(each, each::cutPower));

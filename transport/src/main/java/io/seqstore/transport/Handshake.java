@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterUuid empty until the sender has joined a cluster
  * @param featureLevel the cluster's level as far as the sender knows it, and at least its release's minimum
  */
-record Handshake(
+public record Handshake(
         String clusterName,
         String clusterUuid,
         Release release,
@@ -67,8 +67,7 @@ record Handshake(
     }
 
     /** Returns why the node that this handshake describes must refuse {@code peer}, or null if it may accept it. */
-    @Nullable
-    String findRefusalReason(Handshake peer) {
+    public @Nullable String findRefusalReason(Handshake peer) {
         int requiredLevel = Math.max(featureLevel, peer.featureLevel);
         String reason;
         if (!clusterName.equals(peer.clusterName)

@@ -27,6 +27,7 @@ public final class SimulatedNetwork {
     private final Map<Link, ArrayDeque<Runnable>> recentMessagesByLink = new HashMap<>();
     private final Map<String, Boolean> slownessByKind = new HashMap<>();
     private final Map<String, SimulatedPorts> portsByName = new TreeMap<>();
+    private final Map<String, String> addressOwnersByName = new HashMap<>();
     private Conditions conditions = Conditions.RELIABLE;
     private Predicate<Envelope> holdFilter = _ -> false;
     private @Nullable Link heldLink;
@@ -136,11 +137,19 @@ public final class SimulatedNetwork {
     /** Replaces the ports of the previous process with that name. */
     void attachPorts(String name, SimulatedPorts ports) {
         portsByName.put(name, ports);
+        addressOwnersByName.remove(name);
     }
 
+    /** Until {@code stoppedName} starts again, connections to its address reach the process of {@code newOwnerName}. */
+    public void reassignAddress(String stoppedName, String newOwnerName) {
+        scheduler.traceEvent(newOwnerName, "takes the address of", stoppedName);
+        addressOwnersByName.put(stoppedName, newOwnerName);
+    }
+
+    /** Returns the process at the address of {@code name}. */
     @Nullable
     SimulatedPorts findPorts(String name) {
-        return portsByName.get(name);
+        return portsByName.get(addressOwnersByName.getOrDefault(name, name));
     }
 
     Collection<SimulatedPorts> getPorts() {

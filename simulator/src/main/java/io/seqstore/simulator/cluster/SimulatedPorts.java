@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.ControllerPorts;
@@ -12,6 +14,8 @@ import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.storage.io.Disk;
+import io.seqstore.transport.Handshake;
+import io.seqstore.transport.Lane;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -165,7 +169,7 @@ final class SimulatedPorts implements ControllerPorts, Network {
     private void deliverMessage(
             NodeAddress destination, int messageType, WireWriter payload, @Nullable Request request) {
         SimulatedPorts receiver = network.findPorts(destination.name());
-        if (receiver != null && !receiver.closed) {
+        if (receiver != null && !receiver.closed && receiver.acceptsConnection(this, destination)) {
             if (request != null) {
                 receiver.unansweredRequests.add(request);
             }
@@ -175,6 +179,17 @@ final class SimulatedPorts implements ControllerPorts, Network {
         } else if (request != null) {
             breakConnection(request);
         }
+    }
+
+    /** Applies the transport's rule to a connection that reached another process than it was meant for. */
+    private boolean acceptsConnection(SimulatedPorts sender, NodeAddress destination) {
+        return destination.equals(address)
+                || createHandshake(sender.address).findRefusalReason(sender.createHandshake(destination)) == null;
+    }
+
+    private Handshake createHandshake(NodeAddress receiver) {
+        return new Handshake(
+                "simulated", "", Release.CURRENT, FeatureLevels.FIRST_LEVEL, address, receiver.name(), Lane.CONTROL);
     }
 
     private void handleMessage(NodeAddress sender, int messageType, WireWriter payload, @Nullable Request request) {

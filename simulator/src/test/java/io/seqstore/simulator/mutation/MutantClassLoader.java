@@ -9,7 +9,11 @@ import java.util.List;
 /** Loads the protocol and everything that uses it a second time, preferring the class files in one directory. */
 final class MutantClassLoader extends ClassLoader {
     private static final List<String> RELOADED_PACKAGES = List.of(
-            "io.seqstore.replication.", "io.seqstore.storage.", "io.seqstore.controller.", "io.seqstore.simulator.");
+            "io.seqstore.replication.",
+            "io.seqstore.storage.",
+            "io.seqstore.controller.",
+            "io.seqstore.transport.",
+            "io.seqstore.simulator.");
 
     private final Path mutantDirectory;
 

@@ -56,6 +56,33 @@ class ControllerScenarioTest extends Scenario {
         assertThat(replicaB.hasCopyFiles()).isTrue();
     }
 
+    /** Otherwise the erased controller would take two reports of the lagging one for those of both its peers. */
+    @Test
+    void controllerOnAnotherControllersAddressDoesNotAnswerForIt() {
+        ControllerGroup group = (ControllerGroup) controller;
+        ControllerMachine leader = group.findLeader();
+        List<ControllerMachine> followers = group.beginFaults().stream()
+                .filter(machine -> !machine.equals(leader))
+                .toList();
+        ControllerMachine lagging = followers.get(0);
+        ControllerMachine erased = followers.get(1);
+        lagging.killProcess();
+        requestHandoff(replicaA);
+        assertThat(getShard().primaryNode()).isEqualTo(replicaA.getName());
+
+        leader.killProcess();
+        erased.replaceDisk(false);
+        network.reassignAddress(leader.getName(), lagging.getName());
+        lagging.startProcess();
+        erased.startProcess();
+        scheduler.runFor(20_000);
+
+        assertThat(group.findLeader()).isNull();
+        group.repairControllers();
+        cluster.runUntilConverged();
+        assertThat(indexDocument("a").getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
+    }
+
     private void requestHandoff(SimulatedNode successor) {
         controller.submitCommand(new Command.MovePrimary(shardId, successor.getName()));
         scheduler.runFor(3_000);

@@ -1,15 +1,19 @@
 package io.seqstore.node.fields;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.node.catalog.MappingUpdates;
 import io.seqstore.node.fields.FieldEntries.IndexEntry;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of an index from the cluster metadata. Thread-safe. */
@@ -44,13 +48,28 @@ public final class FieldCatalogs {
         IndexEntry entry = FieldEntries.findEntry(metadata, index.indexId());
         CachedCatalog cached = CATALOGS.getIfPresent(index);
         if (cached == null || cached.entry != entry) {
-            DynamicFields fields = entry == null || entry.upgrading()
+            DynamicFields fields = entry == null || entry.omitted() == null
                     ? readRestoredFields(index)
                     : FieldEntries.readFields(metadata, entry);
             cached = new CachedCatalog(entry, createCatalog(index, fields));
             CATALOGS.put(index, cached);
         }
         return cached.catalog;
+    }
+
+    /** Returns a transaction that applies a PUT _mapping body, unless a dynamic field is decided meanwhile. */
+    public static List<MetadataChange> planMappingUpdate(
+            ClusterMetadata metadata, IndexMetadata index, JsonNode update) {
+        Mapping updated = MappingUpdates.applyUpdate(
+                getMapping(index, index.getMappingVersion()),
+                getCatalog(metadata, index).getDynamicFields().listVariants(),
+                update);
+        return List.of(
+                new MetadataChange.PutMapping(
+                        index.indexId(),
+                        index.getMappingVersion(),
+                        updated.toJson().toString()),
+                FieldEntries.planRewrite(metadata, index.indexId()));
     }
 
     /** Returns the metadata version that last changed the dynamic fields of the index, or 0. */

@@ -37,7 +37,7 @@ final class FieldEntries {
      * Named by the index id.
      *
      * @param upgrading whether the fields are still those that release 0.1.0 kept in each shard
-     * @param omitted a bit for each field of {@code fieldSet} that the index lacks
+     * @param omitted a bit for each field of {@code fieldSet} that the index lacks; null until the first decision
      */
     record IndexEntry(
             boolean upgrading, @Nullable String fieldSet, byte @Nullable [] omitted, byte @Nullable [] added) {}
@@ -116,6 +116,14 @@ final class FieldEntries {
         }
         changes.add(INDEX_ENTRIES.createChange(metadata, Long.toString(indexId), createEntry(fields, setName, shared)));
         return changes;
+    }
+
+    /** Returns a change that rewrites the entry of the index, and so conflicts with every concurrent decision. */
+    static MetadataChange planRewrite(ClusterMetadata metadata, long indexId) {
+        return INDEX_ENTRIES.createChange(
+                metadata,
+                Long.toString(indexId),
+                Objects.requireNonNullElse(findEntry(metadata, indexId), new IndexEntry(false, null, null, null)));
     }
 
     /** Returns a transaction that deletes the entries of deleted indices and the unused field sets, or an empty list. */

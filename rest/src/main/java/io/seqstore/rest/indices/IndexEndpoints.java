@@ -8,6 +8,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -15,7 +16,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.LifecyclePolicy;
-import io.seqstore.node.catalog.MappingUpdates;
+import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
@@ -23,8 +24,6 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Creates, describes and deletes indices, and reads and changes their settings and mappings. */
@@ -230,28 +230,18 @@ public final class IndexEndpoints {
         }
         // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
         boolean isConfirmed = changeIndices(
-                request, index -> new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys));
+                request,
+                (_, index) -> List.of(new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys)));
         return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("acknowledged", isConfirmed));
     }
 
     private RestResponse updateMappings(RestRequest request) {
         ObjectNode update = request.parseJsonBody();
-        Map<String, List<FieldMapping>> dynamicFields = new HashMap<>();
-        fieldCatalogReader
-                .apply(IndexParameters.resolveIndices(catalog, request).indices())
-                .forEach((name, fields) ->
-                        dynamicFields.put(name, fields.getDynamicFields().listVariants()));
-        boolean isConfirmed = changeIndices(
-                request,
-                index -> new MetadataChange.PutMapping(
-                        index.indexId(),
-                        index.getMappingVersion(),
-                        MappingUpdates.applyUpdate(
-                                        Mapping.parse(index.getMappingJson()),
-                                        dynamicFields.getOrDefault(index.name(), List.of()),
-                                        update)
-                                .toJson()
-                                .toString()));
+        // This decides the fields of the acknowledged writes, against which the update is checked.
+        var _ = fieldCatalogReader.apply(
+                IndexParameters.resolveIndices(catalog, request).indices());
+        boolean isConfirmed =
+                changeIndices(request, (metadata, index) -> FieldCatalogs.planMappingUpdate(metadata, index, update));
         if (!isConfirmed) {
             throw StoreException.ofUnavailableShard(
                     "the mapping is stored, but not every primary has confirmed it; repeat the request before writing the new fields");
@@ -260,7 +250,8 @@ public final class IndexEndpoints {
     }
 
     /** Commits the change, and returns whether every later write is known to follow it. */
-    private boolean changeIndices(RestRequest request, Function<IndexMetadata, MetadataChange> change) {
+    private boolean changeIndices(
+            RestRequest request, BiFunction<ClusterMetadata, IndexMetadata, List<MetadataChange>> planner) {
         Duration timeout = IndexParameters.getTimeout(request);
         List<ShardId> shardIds = new ArrayList<>();
         catalog.getMetadataAccess().commitChanges(metadata -> {
@@ -268,7 +259,9 @@ public final class IndexEndpoints {
                     IndexParameters.createResolver(metadata, request).resolveIndices(request.getParameter("index"));
             shardIds.clear();
             indices.forEach(index -> shardIds.addAll(index.getShardIds()));
-            return indices.stream().map(change).toList();
+            return indices.stream()
+                    .flatMap(index -> planner.apply(metadata, index).stream())
+                    .toList();
         });
         return catalog.getMetadataAccess().waitForPrimaries(shardIds, timeout);
     }

@@ -32,7 +32,11 @@ final class HitFields {
     private static final int MAX_DOC_VALUE_FIELD_COUNT = 200;
 
     private record SourceField(
-            FieldMapping mapping, SourceValues values, ValueFormat inputFormat, ValueFormat outputFormat) {}
+            FieldMapping mapping,
+            boolean untyped,
+            SourceValues values,
+            ValueFormat inputFormat,
+            ValueFormat outputFormat) {}
 
     private record DocValueField(Column column, ValueFormat format) {}
 
@@ -89,6 +93,7 @@ final class HitFields {
                 .filter(field -> isRenderable(field.getMapping()))
                 .map(field -> new SourceField(
                         field.getMapping(),
+                        field.isUntyped(),
                         new SourceValues(field, view.getCatalog()),
                         ValueFormat.ofField(field, null, ZoneOffset.UTC),
                         ValueFormat.ofField(field, field.getKind().isDate() ? request.format() : null, ZoneOffset.UTC)))
@@ -212,6 +217,10 @@ final class HitFields {
             FieldKind kind = variant.mapping.kind();
             if (value.asText().length() > variant.mapping.getIgnoreAbove()) {
                 continue;
+            }
+            if (variant.untyped) {
+                output.add(value);
+                return;
             }
             try {
                 TypedValue parsed = parseIndexedValue(variant, value);

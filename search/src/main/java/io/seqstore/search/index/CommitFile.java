@@ -7,6 +7,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.FieldCatalog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * The file that makes a snapshot durable.
  *
  * <pre>
- * commit = formatVersion:i32 maxSeqNo:i64 (SegmentInfo hasDeletions:u8 [liveBits:i64*])* crc32c:i32
+ * commit = formatVersion:i32 maxSeqNo:i64 fieldsHash:i64 (SegmentInfo typed:u8 hasDeletions:u8 [liveBits:i64*])* crc32c:i32
  * </pre>
+ *
+ * <p>{@code fieldsHash} and {@code typed} are the results of the {@link TypeVerifier}.
  *
  * <p>Release 0.1.0 wrote version 2, in which the dynamic fields of the shard follow {@code maxSeqNo}. Its segments depend
  * on those, so they are rebuilt.
@@ -32,11 +35,17 @@ final class CommitFile {
 
     private CommitFile() {}
 
-    static void writeSnapshot(IndexDirectory directory, IndexSnapshot snapshot) throws IOException {
-        WireWriter writer = new WireWriter().writeInt(FORMAT_VERSION).writeLong(snapshot.maxSeqNo);
+    static void writeSnapshot(
+            IndexDirectory directory, IndexSnapshot snapshot, FieldCatalog catalog, TypeVerifier verifier)
+            throws IOException {
+        var _ = verifier.verifySegments(snapshot, catalog);
+        WireWriter writer = new WireWriter()
+                .writeInt(FORMAT_VERSION)
+                .writeLong(snapshot.maxSeqNo)
+                .writeLong(catalog.getDynamicFields().computeHash());
         for (SegmentLeaf segment : snapshot.segments) {
             segment.getInfo().writeTo(writer);
-            writer.writeBoolean(segment.hasDeletions());
+            writer.writeBoolean(verifier.isTyped(segment)).writeBoolean(segment.hasDeletions());
             if (segment.hasDeletions()) {
                 Arrays.stream(segment.copyLiveDocuments().getBits()).forEach(writer::writeLong);
             }
@@ -62,22 +71,29 @@ final class CommitFile {
     }
 
     /** Opens the committed snapshot, which is empty if there is no commit. */
-    static IndexSnapshot readSnapshot(IndexDirectory directory, OperationSource source) throws IOException {
+    static IndexSnapshot readSnapshot(IndexDirectory directory, OperationSource source, TypeVerifier verifier)
+            throws IOException {
         WireReader reader = readVerifiedContent(directory);
         if (reader == null || reader.readInt() != FORMAT_VERSION) {
             return new IndexSnapshot(List.of(), -1, source);
         }
         long maxSeqNo = reader.readLong();
+        long fieldsHash = reader.readLong();
+        List<SegmentInfo> typedSegments = new ArrayList<>();
         try (SegmentReferences references = new SegmentReferences()) {
             List<SegmentLeaf> segments = new ArrayList<>();
             while (reader.hasRemaining()) {
                 SegmentInfo info = SegmentInfo.readFrom(reader);
+                if (reader.readBoolean()) {
+                    typedSegments.add(info);
+                }
                 FixedBitSet liveDocuments = reader.readBoolean() ? new FixedBitSet(info.documentCount()) : null;
                 if (liveDocuments != null) {
                     Arrays.setAll(liveDocuments.getBits(), _ -> reader.readLong());
                 }
                 segments.add(references.addReference(directory.openSegment(info, liveDocuments)));
             }
+            verifier.restoreTypedSegments(typedSegments, fieldsHash);
             return new IndexSnapshot(segments, maxSeqNo, source);
         }
     }

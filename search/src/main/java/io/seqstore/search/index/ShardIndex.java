@@ -33,7 +33,7 @@ public final class ShardIndex implements Closeable {
         this.source = source;
         directory = new IndexDirectory(path);
         rangeIndexer = new RangeIndexer(directory, source, resources, verifier);
-        store = new SnapshotStore(directory, source);
+        store = new SnapshotStore(directory, source, verifier);
         merger = new IndexMerger(
                 directory, store, source, new MergeSelector(resources.getMaxSegmentBytes()), rangeIndexer, verifier);
     }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The current snapshot of a shard's index, with how much of it is committed and how much is sealed. Thread-safe. */
 final class SnapshotStore {
     private final IndexDirectory directory;
+    private final OperationSource source;
+    private final TypeVerifier verifier;
 
     /** Held while a snapshot is derived from the current one. It is acquired before this object's monitor. */
     private final Object updateLock = new Object();
@@ -29,9 +31,11 @@ final class SnapshotStore {
     private boolean closed;
 
     /** Opens the last commit and deletes every other file. */
-    SnapshotStore(IndexDirectory directory, OperationSource source) throws IOException {
+    SnapshotStore(IndexDirectory directory, OperationSource source, TypeVerifier verifier) throws IOException {
+        this.source = source;
+        this.verifier = verifier;
         this.directory = directory;
-        snapshot = CommitFile.readSnapshot(directory, source);
+        snapshot = CommitFile.readSnapshot(directory, source, verifier);
         committedSeqNo = snapshot.maxSeqNo;
         sealedSeqNo = snapshot.maxSeqNo;
         retainedFiles = new HashSet<>(snapshot.getFileNames());
@@ -108,7 +112,7 @@ final class SnapshotStore {
                     directory.syncFile(fileName);
                 }
             }
-            CommitFile.writeSnapshot(directory, acquired);
+            CommitFile.writeSnapshot(directory, acquired, source.getCatalog(), verifier);
         }
         synchronized (this) {
             retainedFiles.removeAll(previousFiles);

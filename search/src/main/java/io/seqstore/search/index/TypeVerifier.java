@@ -31,6 +31,10 @@ final class TypeVerifier {
     private DynamicFields knownFields = DynamicFields.EMPTY;
     private volatile boolean foundUnsettledSegment;
 
+    // What the commit recorded, until the first verification.
+    private List<SegmentInfo> committedTypedSegments = List.of();
+    private long committedFieldsHash;
+
     boolean hasFoundUnsettledSegment() {
         return foundUnsettledSegment;
     }
@@ -38,6 +42,18 @@ final class TypeVerifier {
     /** Such a segment becomes visible only after the catalog has its fields. */
     synchronized void recordLocalSegment(SegmentLeaf segment, boolean mayHaveUntypedValues) {
         states.put(segment.getInfo(), new State(mayHaveUntypedValues, null));
+    }
+
+    /** Returns whether every value of {@code segment} is known to be in a field of the catalog. */
+    synchronized boolean isTyped(SegmentLeaf segment) {
+        State state = states.get(segment.getInfo());
+        return state != null && !state.hasUntypedValues;
+    }
+
+    /** Saves reading {@code segments} after a restart, if the dynamic fields still have {@code fieldsHash}. */
+    synchronized void restoreTypedSegments(List<SegmentInfo> segments, long fieldsHash) {
+        committedTypedSegments = segments;
+        committedFieldsHash = fieldsHash;
     }
 
     /** Finds the unsettled ones among new local segments, so that they need no search to be indexed again. */
@@ -56,6 +72,10 @@ final class TypeVerifier {
             states.clear();
         }
         knownFields = fields;
+        if (!committedTypedSegments.isEmpty() && committedFieldsHash == fields.computeHash()) {
+            committedTypedSegments.forEach(info -> states.put(info, new State(false, null)));
+        }
+        committedTypedSegments = List.of();
         List<SegmentLeaf> untypedSegments = new ArrayList<>();
         List<SegmentLeaf> unsettledSegments = new ArrayList<>();
         Set<String> unknownNames = new HashSet<>();

@@ -86,6 +86,16 @@ public final class DynamicFields {
                 .allMatch(field -> Collections.indexOfSubList(getVariants(field.getPath()), field.variants()) == 0);
     }
 
+    /** Returns a hash of the paths and kinds of all variants, which is the same in every process. */
+    public long computeHash() {
+        long hash = 0;
+        for (FieldMapping variant : listVariants()) {
+            hash = (hash + variant.name().hashCode()) * 0x9E3779B97F4A7C15L
+                    + variant.kind().name().hashCode();
+        }
+        return hash;
+    }
+
     /** Returns the types that decide what happens to the paths below them, outer ones first. */
     List<FieldMapping> getContainers() {
         return containers;

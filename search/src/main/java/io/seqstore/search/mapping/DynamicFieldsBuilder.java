@@ -112,6 +112,11 @@ public final class DynamicFieldsBuilder {
             return false;
         }
         if (variants.isEmpty()) {
+            // The operation precedes a mapping version that defines the path.
+            FieldMapping explicitField = catalog.getMapping().getField(field.name());
+            if (explicitField != null && !explicitField.equals(field)) {
+                return false;
+            }
             if (field.isContainer()) {
                 // It would change how the values below it are indexed.
                 if (hasPathWithPrefix(field.name() + ".")) {

@@ -214,7 +214,8 @@ public final class Mapping {
     }
 
     public static boolean exceedsMaxDepth(String path) {
-        return path.chars().filter(character -> character == '.').count() >= MAX_DEPTH;
+        return path.length() >= MAX_DEPTH
+                && path.chars().filter(character -> character == '.').count() >= MAX_DEPTH;
     }
 
     public static String getParentPath(String path) {

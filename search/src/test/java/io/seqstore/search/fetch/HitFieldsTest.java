@@ -2,7 +2,6 @@ package io.seqstore.search.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
@@ -41,16 +40,35 @@ class HitFieldsTest {
             ["spans.absent"]      | {}
             """)
     void groupsFieldsByNestedObject(String patterns, String expectedJson) throws IOException {
+        assertThat(readFields(MAPPING, SOURCE, patterns, 1000)).isEqualTo(expectedJson);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ["*"]            | {"id":[1],"labels.a":["2","x"],"late.b":[3,"y"]}
+            ["labels.*"]     | {"labels.a":["2","x"]}
+            ["late.b","la*"] | {"late.b":[3,"y"],"labels.a":["2","x"]}
+            """)
+    void readsFlattenedKeysAndFieldsPastTheLimit(String patterns, String expectedJson) throws IOException {
+        String mapping = "{\"properties\":{\"labels\":{\"type\":\"flattened\"}}}";
+        String source = """
+                {"id":1,"labels":{"a":[2,"x"]},"late":[{"b":3},{"b":"y"}]}""";
+
+        assertThat(readFields(mapping, source, patterns, 1)).isEqualTo(expectedJson);
+    }
+
+    private String readFields(String mapping, String source, String patterns, int fieldLimit) throws IOException {
         FetchOptions options =
                 FetchOptions.parse(new JsonFields("search", Json.MAPPER.readTree("{\"fields\":" + patterns + "}")));
-        try (TestIndex shard = new TestIndex(directory, MAPPING)) {
-            shard.index("a", SOURCE);
+        try (TestIndex shard = new TestIndex(directory, mapping)) {
+            shard.getHistory().setFieldLimit(fieldLimit);
+            shard.index("a", source);
             try (SearchView view = shard.acquireView();
                     SearchTask task = new SearchTask(new SearchTask.Budget(10 << 20), Duration.ofMinutes(1));
                     QueryContext context = new QueryContext(view, INDEX, List::of, 0, task)) {
-                JsonNode fields = new HitFields(options, context).readFields(0, Json.MAPPER.readTree(SOURCE));
-
-                assertThat(fields.toString()).isEqualTo(expectedJson);
+                return new HitFields(options, context)
+                        .readFields(0, Json.MAPPER.readTree(source))
+                        .toString();
             }
         }
     }

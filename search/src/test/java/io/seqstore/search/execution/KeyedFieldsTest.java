@@ -1,0 +1,125 @@
+package io.seqstore.search.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.mapping.Mapping;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Values that have no field of their own: flattened keys, paths past the field limit, and those that cannot be coerced. */
+class KeyedFieldsTest extends LocalSearchTestBase {
+    private static final List<String> DOCUMENTS = List.of(
+            "{'text':'Disk is full','number':12,'ratio':0.5,'ok':true,'day':'2027-01-08','object':{'a':1}}",
+            "{'text':['the disk','is full'],'number':-3,'day':'2026-01-08T10:00:00Z'}",
+            "{'text':'','number':[100,7],'textual':'disk','ok':false}");
+
+    /** Each query must count the same with and without types. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'match':{'text':'DISK'}} | 2
+            {'match_phrase':{'text':'disk is full'}} | 1
+            {'term':{'text.keyword':'the disk'}} | 1
+            {'terms':{'text.keyword':['','is full','other']}} | 2
+            {'prefix':{'text':'dis'}} | 2
+            {'wildcard':{'text.keyword':'*full'}} | 2
+            {'range':{'text.keyword':{'gt':'is full'}}} | 1
+            {'range':{'text.keyword':{'lt':'a'}}} | 2
+            {'term':{'number':7}} | 1
+            {'terms':{'number':[-3,12]}} | 2
+            {'range':{'number':{'lt':10}}} | 2
+            {'range':{'ratio':{'gt':0.25}}} | 1
+            {'term':{'ok':false}} | 1
+            {'range':{'day':{'gte':'2026-06-01'}}} | 1
+            {'exists':{'field':'text'}} | 3
+            {'exists':{'field':'ratio'}} | 1
+            {'exists':{'field':'object'}} | 1
+            {'exists':{'field':'*a*'}} | 3
+            {'exists':{'field':'tex'}} | 0
+            {'query_string':{'query':'disk'}} | 3
+            {'query_string':{'query':'100'}} | 1
+            {'multi_match':{'query':'disk','fields':['textu*']}} | 1
+            {'multi_match':{'query':'the disk','fields':['text.*']}} | 1
+            """)
+    void findsFieldsPastTheLimit(String query, long expectedCount) throws IOException {
+        addShard(DOCUMENTS.toArray(String[]::new));
+        assertThat(countHits(query)).isEqualTo(expectedCount);
+
+        addShard(DOCUMENTS.toArray(String[]::new)).getHistory().setFieldLimit(0);
+        assertThat(countHits(query)).isEqualTo(2 * expectedCount);
+    }
+
+    @Test
+    void refusesToSortOrAggregatePastTheLimit() throws IOException {
+        addShard(DOCUMENTS.toArray(String[]::new)).getHistory().setFieldLimit(0);
+
+        for (String body : List.of("{'sort':'number'}", "{'aggs':{'a':{'terms':{'field':'text.keyword'}}}}")) {
+            assertThatThrownBy(() -> runSearch(body)).hasMessageContaining("index.mapping.total_fields.limit");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'term':{'labels.a':'x'}} | 2
+            {'term':{'labels.ab':'x'}} | 0
+            {'term':{'labels.b.c':'1'}} | 1
+            {'term':{'labels':'y'}} | 2
+            {'range':{'labels.a':{'gt':'x'}}} | 1
+            {'regexp':{'labels.a':'.*'}} | 2
+            {'exists':{'field':'labels.ab'}} | 1
+            {'exists':{'field':'labels.b'}} | 1
+            {'exists':{'field':'labels.null'}} | 0
+            {'query_string':{'query':'labels.\\\\*:1'}} | 1
+            {'query_string':{'query':'1'}} | 1
+            """)
+    void findsFlattenedKeys(String query, long expectedCount) throws IOException {
+        addFlattenedShard();
+
+        assertThat(countHits(query)).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void sortsAndAggregatesOneFlattenedKey() throws IOException {
+        addFlattenedShard();
+
+        assertThat(countBuckets("null", "{'terms':{'field':'labels.a','missing':'none'}}"))
+                .isEqualTo(Map.of("x", 2L, "z", 1L, "none", 1L));
+        assertThat(runSearch("{'sort':{'labels.a':'desc'},'search_after':['y'],'size':1}")
+                        .getHits())
+                .extracting(hit -> hit.sortValues()[0].bytes().utf8ToString())
+                .containsExactly("x");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'match':{'number':'unknown'}} | 1
+            {'term':{'number':2}} | 2
+            {'range':{'number':{'gte':0}}} | 2
+            {'term':{'day.keyword':'unknown'}} | 1
+            {'range':{'day':{'gte':'2027-01-01'}}} | 1
+            {'exists':{'field':'number'}} | 3
+            """)
+    void findsAValueThatCannotBeCoercedUnderItsOwnType(String query, long expectedCount) throws IOException {
+        addShard("{'number':2,'day':'2027-01-08'}", "{'number':'2.5'}", "{'number':'unknown','day':'unknown'}");
+
+        assertThat(countHits(query)).isEqualTo(expectedCount);
+    }
+
+    private void addFlattenedShard() throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory().addMapping(Mapping.parse("{\"properties\":{\"labels\":{\"type\":\"flattened\"}}}"));
+        shard.getHistory().setFieldLimit(0);
+        for (String labels : List.of("{'a':'x','ab':'y','null':null}", "{'a':['z','x']}", "{'b':{'c':1},'d':'y'}")) {
+            shard.index(labels, ("{'labels':" + labels + "}").replace('\'', '"'));
+        }
+    }
+
+    private long countHits(String query) throws IOException {
+        return runSearch("{'query':" + query + "}").getTotalHits();
+    }
+}

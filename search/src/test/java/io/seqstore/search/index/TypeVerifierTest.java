@@ -1,0 +1,133 @@
+package io.seqstore.search.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.search.mapping.DynamicFields;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.Mapping;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TypeVerifierTest {
+    private final MemoryOperationSource history = new MemoryOperationSource("{}");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesAnUndecidedFieldAcrossMergesAndRestartsUntilItIsIndexedAgain() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", "{\"known\":1}"));
+            history.setQuorum(false);
+            for (int number = 0; number < 20_000; number++) {
+                history.appendOperation("id" + number % 15_000, "{\"known\":1,\"late\":\"7\"}");
+            }
+            index.indexOperations(history.getMaxSeqNo());
+            index.getMerger().forceMerge();
+            index.indexOperations(history.appendOperation("id0", null));
+            index.commit();
+        }
+        try (ShardIndex index = openIndex()) {
+            assertThat(countSevens(index, "known")).isZero();
+            assertUndecided(index, "late");
+            assertUndecided(index, "late.keyword");
+            assertThat(index.getMerger().needsReindexing()).isFalse();
+
+            decideField("late", "long");
+            history.setQuorum(true);
+            assertUndecided(index, "late");
+            reindexSegments(index);
+
+            assertThat(countSevens(index, "late")).isEqualTo(14_999);
+        }
+    }
+
+    @Test
+    void indexesEarlierValuesAgainWhenTheLimitIsRaisedOrTheFieldIsMapped() throws IOException {
+        history.setFieldLimit(0);
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", "{\"mapped\":\"7\",\"raised\":7}"));
+            assertThat(index.getMerger().needsReindexing()).isFalse();
+
+            history.addMapping(Mapping.parse("{\"properties\":{\"mapped\":{\"type\":\"integer\"}}}"));
+            assertUndecided(index, "mapped");
+            reindexSegments(index);
+            assertThat(countSevens(index, "mapped")).isOne();
+
+            history.setFieldLimit(10);
+            assertUndecided(index, "raised");
+            reindexSegments(index);
+            assertThat(history.getCatalog().getVariants("raised")).hasSize(1);
+            assertThat(countSevens(index, "raised")).isOne();
+        }
+    }
+
+    @Test
+    void followsAnotherTypeAfterTheMetadataWasLost() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", "{\"value\":\"7\"}"));
+            index.acquireView().close();
+            index.commit();
+
+            history.setDynamicFields(DynamicFields.EMPTY);
+            assertUndecided(index, "value");
+        }
+        decideField("value", "long");
+        decideField("other", "long");
+        try (ShardIndex index = openIndex()) {
+            assertUndecided(index, "value");
+            reindexSegments(index);
+
+            assertThat(countSevens(index, "value")).isOne();
+        }
+    }
+
+    @Test
+    void refusesAProposalThatALaterMappingContradicts() {
+        DynamicFieldsBuilder shard = new DynamicFieldsBuilder(history.getCatalog());
+        shard.proposeField(FieldCatalog.createField("value", "text"), 0);
+        history.addMapping(Mapping.parse("{\"properties\":{\"value\":{\"type\":\"long\"}}}"));
+
+        history.decideFields(shard.getProposals());
+
+        assertThat(history.getCatalog().getVariants("value")).hasSize(1);
+    }
+
+    private ShardIndex openIndex() throws IOException {
+        return new ShardIndex(directory, history, new IndexResources(1 << 20, Runnable::run));
+    }
+
+    /** Acts as another shard of the index. */
+    private void decideField(String path, String typeName) {
+        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(history.getCatalog());
+        fields.proposeField(FieldCatalog.createField(path, typeName), 0);
+        history.setDynamicFields(fields.build());
+    }
+
+    private static void reindexSegments(ShardIndex index) throws IOException {
+        assertThat(index.getMerger().needsReindexing()).isTrue();
+        while (index.getMerger().needsReindexing()) {
+            index.getMerger().reindexSegment();
+        }
+    }
+
+    private static void assertUndecided(ShardIndex index, String name) {
+        try (SearchView view = index.acquireView()) {
+            assertThatThrownBy(() -> view.getField(name)).hasMessageContaining("not yet indexed under a type");
+            assertThatThrownBy(() -> view.getFields().expandPattern("*")).hasMessageContaining("not yet indexed");
+        }
+    }
+
+    private static int countSevens(ShardIndex index, String name) throws IOException {
+        try (SearchView view = index.acquireView()) {
+            List<SearchField> variants = view.getFieldVariants(name);
+            assertThat(variants).hasSize(1);
+            return view.getSearcher().count(variants.getFirst().newLongRangeQuery(7, 7));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.seqstore.tests.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Release 0.1.0 wrote the fixture: a data directory, and a snapshot, of an index whose shards chose different types. Its
+ * documents, in the order in which they were written:
+ *
+ * <pre>
+ * shard 2  {"status":"500","code":7,"late":"9"}
+ * shard 1  {"status":"500","code":"none"}
+ * shard 0  {"status":200}                          deleted, then dropped by compaction
+ * shard 0  {"status":"404"}
+ * shard 0  {"labels":{"k0":"v", ... "k1199":"v"}}  flattened
+ * shard 0  {"message":"disk full"}                 past the field limit of that release
+ * shard 1  {"late":3}                              not in the commit of the search index
+ * </pre>
+ */
+class FieldTypeUpgradeIT {
+    private static final Path FIXTURE = Path.of("src/test/resources/format-fixtures/0.1.0-dynamic-fields.zip");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void takesTheTypeOfTheLowestShard(boolean hasSearchIndex, @TempDir Path repository) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                        .withSetting("path.repo", repository.toString())
+                        .create();
+                var zip = FileSystems.newFileSystem(FIXTURE)) {
+            Path dataDirectory = cluster.getNode("node-1").getDataDirectory();
+            FormatFixtureIT.copyFiles(zip.getPath("/data"), dataDirectory);
+            FormatFixtureIT.copyFiles(zip.getPath("/repository"), repository);
+            for (int shard = 0; shard < 3 && !hasSearchIndex; shard++) {
+                PathUtils.deleteDirectory(dataDirectory.resolve("copies/2-" + shard + "/search"));
+            }
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+            JsonClient client = cluster.getClient();
+
+            assertResults(client, "mixed");
+
+            client.put("/_snapshot/old", Map.of("type", "fs", "settings", Map.of("location", "backup")))
+                    .requireSuccess();
+            client.post(
+                            "/_snapshot/old/mixed/_restore?wait_for_completion=true",
+                            Map.of("rename_pattern", "mixed", "rename_replacement", "restored"))
+                    .requireSuccess();
+            assertResults(client, "restored");
+
+            cluster.killNodes("node-1");
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+            assertResults(client, "mixed");
+            assertResults(client, "restored");
+        }
+    }
+
+    private static void assertResults(JsonClient client, String index) {
+        JsonNode aggregations =
+                client.post("/" + index + "/_search", """
+                {"size":0,"aggs":{"status":{"sum":{"field":"status"}},"late":{"sum":{"field":"late"}},
+                  "code":{"terms":{"field":"code.keyword"}},"message":{"filter":{"match":{"message":"disk"}}},
+                  "key":{"filter":{"term":{"labels.k1199":"v"}}}}}""").requireSuccess().get("aggregations");
+        assertThat(aggregations.at("/status/value").asInt()).isEqualTo(1_404);
+        assertThat(aggregations.at("/late/value").asInt()).isEqualTo(12);
+        assertThat(aggregations.get("code").findValuesAsText("key")).containsExactly("7", "none");
+        assertThat(aggregations.at("/message/doc_count").asInt()).isOne();
+        assertThat(aggregations.at("/key/doc_count").asInt()).isOne();
+        assertThat(client.get("/" + index + "/_field_caps?fields=status*,code*,l*,message")
+                        .requireSuccess()
+                        .get("fields")
+                        .fieldNames())
+                .toIterable()
+                .containsExactly("code", "code.keyword", "labels", "late", "message", "status");
+    }
+}

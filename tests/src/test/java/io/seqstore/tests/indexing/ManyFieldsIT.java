@@ -1,0 +1,71 @@
+package io.seqstore.tests.indexing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ManyFieldsIT {
+    private static final int INDEX_COUNT = 500;
+    private static final int FIELD_COUNT = 480;
+
+    @Test
+    void describesTheFieldsOfManyIndicesOnASmallHeap() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1).withHeap("512m").start()) {
+            JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
+            Map<String, String> document = IntStream.range(0, FIELD_COUNT)
+                    .boxed()
+                    .collect(Collectors.toMap(number -> "field_" + number, _ -> "some text"));
+            sendConcurrently(
+                    INDEX_COUNT,
+                    number -> client.put("/logs-" + number, Map.of("settings", Map.of("number_of_shards", 1))));
+            sendConcurrently(INDEX_COUNT, number -> client.post("/logs-" + number + "/_doc", document));
+            client.post("/logs-7/_doc", Map.of("rare", 1)).requireSuccess();
+            client.post("/_refresh").requireSuccess();
+
+            for (JsonNode response :
+                    sendConcurrently(4, _ -> client.get("/_field_caps?fields=field*,rare&include_unmapped=true"))) {
+                assertThat(response.get("fields")).hasSize(2 * FIELD_COUNT + 1);
+                assertThat(response.at("/fields/rare/long/indices")).hasToString("[\"logs-7\"]");
+                assertThat(response.at("/fields/rare/unmapped/indices")).hasSize(INDEX_COUNT - 1);
+            }
+            sendConcurrently(4, _ -> client.get("/_field_caps?fields=*"));
+            JsonNode mappings = client.get("/_mapping").requireSuccess();
+            assertThat(mappings.at("/logs-7/mappings/properties")).hasSize(FIELD_COUNT + 1);
+            assertThat(mappings.at("/logs-8/mappings/properties")).hasSize(FIELD_COUNT);
+
+            // This response exceeds the tenth of the heap that responses may take.
+            JsonResponse refusal = client.get("/_mapping/field/*");
+            assertThat(refusal.status()).isEqualTo(429);
+            assertThat(refusal.text()).contains("the response is too large");
+        }
+    }
+
+    /** Sends four at a time, and returns the bodies of the responses, which must succeed. */
+    private static List<JsonNode> sendConcurrently(int requestCount, IntFunction<JsonResponse> request)
+            throws InterruptedException {
+        try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+            return executor
+                    .invokeAll(IntStream.range(0, requestCount)
+                            .<Callable<JsonResponse>>mapToObj(number -> () -> request.apply(number))
+                            .toList())
+                    .stream()
+                    .map(Future::resultNow)
+                    .map(JsonResponse::requireSuccess)
+                    .toList();
+        }
+    }
+}

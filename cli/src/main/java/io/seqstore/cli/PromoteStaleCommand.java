@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "promote-stale",
         description =
-                "Make an out-of-sync copy the primary of a shard that has lost all in-sync copies. Stop the old primary first.")
+                "Make an out-of-sync copy the primary of a shard that has lost all complete copies. Stop the old primary first.")
 final class PromoteStaleCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -34,6 +36,12 @@ final class PromoteStaleCommand implements Callable<Integer> {
     @Option(names = "--empty", description = "Start the shard without documents, on a node that has no readable copy.")
     boolean empty;
 
+    @Option(
+            names = "--lost-node",
+            paramLabel = "NODE",
+            description = "A node whose complete copy is gone for good. Repeat it for several.")
+    List<String> lostNodes = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         ObjectNode shard =
@@ -44,6 +52,7 @@ final class PromoteStaleCommand implements Callable<Integer> {
                         .toPrettyString());
                 throw new IllegalArgumentException("nothing was changed; pass --accept-data-loss to promote the copy");
             }
+            lostNodes.forEach(shard.putArray("lost_nodes")::add);
             ObjectNode body = RestClient.MAPPER.createObjectNode();
             body.putArray("commands")
                     .addObject()

@@ -70,7 +70,7 @@ final class OpenCopy {
     }
 
     void onMessage(String senderNode, ShardMessage message) {
-        if (isInstalling() || message.term() < log.getTerm()) {
+        if (isInstalling() || message.term() < log.getTerm() || isStoppedByConflict()) {
             return;
         }
         if (message.term() > log.getTerm()) {
@@ -135,7 +135,15 @@ final class OpenCopy {
                 failure);
     }
 
+    /** A successor would continue the same history, so only a forced promotion ends a conflict. */
+    private boolean isStoppedByConflict() {
+        return role instanceof ConflictRole && context.getShard().historyId() == log.getHistoryId();
+    }
+
     private void adoptMetadataTerm() {
+        if (isStoppedByConflict()) {
+            return;
+        }
         ShardMetadata shard = context.getShard();
         boolean namedPrimary = shard.isPrimary(context.getNodeName(), context.getIncarnation());
         if (shard.primaryTerm() <= log.getTerm()) {

@@ -1,6 +1,7 @@
 package io.seqstore.simulator;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Injects and later undoes faults. Each seed enables only some kinds, so that rare combinations of a few occur often. */
 final class RandomFaults {
-    /** Kinds that act on the same part of the protocol: fencing, assignment, catch-up and durability. */
+    /** Kinds that act on the same part of the protocol: fencing, assignment, catch-up, durability and promotion. */
     private static final List<List<Kind>> RELATED_KINDS = List.of(
             List.of(Kind.STALE_METADATA, Kind.ISOLATION, Kind.STALLED_LINK, Kind.PAUSE),
             List.of(Kind.REPLICA_COUNT_CHANGE, Kind.STALLED_CONTROLLER_LINK, Kind.STALE_METADATA, Kind.RELOCATION),
@@ -28,7 +29,8 @@ final class RandomFaults {
                     Kind.POWER_LOSS_EVERYWHERE,
                     Kind.CRASH_IN_FILE_OPERATION,
                     Kind.FLIPPED_BYTE,
-                    Kind.DISK_ERROR));
+                    Kind.DISK_ERROR),
+            List.of(Kind.RECENT_DISK_IMAGE, Kind.STALLED_LINK, Kind.HANDOFF, Kind.GRACEFUL_STOP, Kind.KILL));
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -51,6 +53,8 @@ final class RandomFaults {
         FALSE_SUSPICION,
         EMPTY_DISK,
         OLD_DISK,
+        RECENT_DISK_IMAGE,
+        FLOOD_STAGE,
         SLOW_DISK,
         DISK_ERROR,
         CORRUPTION,
@@ -97,6 +101,7 @@ final class RandomFaults {
         cluster.setReplicaCount(cluster.getSpec().replicaCount());
         for (SimulatedNode node : cluster.getNodes()) {
             controller.commitCommand(new Command.SetDraining(node.getName(), false));
+            node.setDiskState(DiskState.NORMAL);
             node.repairDisk();
             if (node.isMediaDamaged()) {
                 node.eraseDisk();
@@ -167,11 +172,17 @@ final class RandomFaults {
             case FALSE_SUSPICION -> controller.setNodeState(name, NodeState.ABSENT);
             case EMPTY_DISK -> stopAndRestart(node, node::eraseDisk);
             case OLD_DISK -> {
-                // An image that the controller cannot detect is a documented limit.
-                if (controller.hasQuorum()) {
-                    stopAndRestart(node, () -> node.restoreDiskImage(true));
-                }
+                boolean positionRecorded = scheduler.drawBoolean(0.5);
+                stopAndRestart(node, () -> node.restoreDiskImage(positionRecorded));
                 cluster.getNodes().forEach(SimulatedNode::saveDiskImage);
+            }
+            case RECENT_DISK_IMAGE -> {
+                Runnable restoreImage = node.captureDiskImage();
+                scheduleUndo(() -> restartFromImage(node, restoreImage));
+            }
+            case FLOOD_STAGE -> {
+                node.setDiskState(DiskState.AT_FLOOD_STAGE);
+                scheduleUndo(() -> node.setDiskState(DiskState.NORMAL));
             }
             case SLOW_DISK -> {
                 node.setSyncMillis(scheduler.drawElement(List.of(30, 300, 2_500)));
@@ -235,6 +246,19 @@ final class RandomFaults {
                 controller.submitCommand(
                         new Command.MoveCopy(shardId, name, drawNode().getName()));
         }
+    }
+
+    /** The restored node starts first, and each other node is killed, loses power or keeps running. */
+    private void restartFromImage(SimulatedNode restored, Runnable restoreImage) {
+        double stopProbability = scheduler.drawElement(List.of(0.5, 1.0, 1.0));
+        double rebootProbability = scheduler.drawElement(List.of(0.5, 1.0, 1.0));
+        for (SimulatedNode node : cluster.getNodes()) {
+            if (scheduler.drawBoolean(stopProbability)) {
+                stopAndRestart(node, scheduler.drawBoolean(rebootProbability) ? node::cutPower : node::killProcess);
+            }
+        }
+        restoreImage.run();
+        restored.startProcess();
     }
 
     private SimulatedNode drawNode() {

@@ -5,6 +5,7 @@ import io.seqstore.controller.raft.RaftSettings;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.ReplicationLimits;
 import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.check.EveryCandidateLost;
 import io.seqstore.simulator.check.InvariantViolation;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.ControllerSpec;
@@ -23,6 +24,15 @@ public final class Simulation {
     public static Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         SimulatedCluster cluster = SimulatedCluster.start(drawSpec(scheduler), drawControllers(scheduler), scheduler);
+        try {
+            runFaultsAndRepair(cluster, scheduler);
+        } catch (EveryCandidateLost _) {
+            cluster.getCoverage().countState(Coverage.State.EVERY_CANDIDATE_LOST);
+        }
+        return cluster.getCoverage();
+    }
+
+    private static void runFaultsAndRepair(SimulatedCluster cluster, Scheduler scheduler) {
         drawConditions(cluster, scheduler);
         scheduler.runFor(scheduler.drawBoolean(0.1) ? 0 : 400);
         RandomFaults faults = new RandomFaults(cluster);
@@ -40,7 +50,6 @@ public final class Simulation {
         cluster.getClient().setTiming(3_000, 0);
         cluster.getClient().setWrongClockProbability(0);
         new LivenessCheck(cluster).checkRecovery();
-        return cluster.getCoverage();
     }
 
     private static ClusterSpec drawSpec(Scheduler scheduler) {

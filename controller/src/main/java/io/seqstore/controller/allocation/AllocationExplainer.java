@@ -21,18 +21,14 @@ public final class AllocationExplainer {
                     ? "no node can hold the new shard"
                     : "the assigned nodes are creating the new shard";
         } else if (!metadata.hasStartedPrimary(shard)) {
-            List<String> candidates = shard.assignedCopies().stream()
-                    .filter(copy -> metadata.isCopyPromotable(shard, copy))
-                    .map(AssignedCopy::nodeName)
-                    .toList();
-            return (candidates.isEmpty()
-                            ? "no in-sync copy is usable"
-                            : "the shard waits for an in-sync copy on one of the nodes " + candidates)
-                    + ". If none can be recovered, stop the old primary and use the reroute command allocate_stale_primary";
+            return new PromotionAdvisor(metadata, shard).explainMissingPrimary();
         } else if (health.status() == ClusterHealth.Status.GREEN) {
             return health.relocatingShards() > 0
                     ? "all copies are in sync, and one is relocating"
                     : "all copies are in sync";
+        } else if (shard.assignedCopies().stream()
+                .anyMatch(copy -> metadata.getNode(copy.nodeName()).isAtFloodStage())) {
+            return "a copy's disk is at the flood stage: free space on it, or add a data node";
         } else if (health.unassignedShards() == 0) {
             return "the missing copies are catching up";
         } else if (metadata.getNodes().stream().allMatch(node -> NodeSelector.findObstacle(node, shard) != null)) {
@@ -48,12 +44,18 @@ public final class AllocationExplainer {
         }
         String nodeState = node.isReachable()
                 ? (node.linksImpaired() ? "; the node's links to its peers are slow or broken" : "")
+                        + (node.isAtFloodStage() ? "; its disk is at the flood stage" : "")
                 : "; the node has been absent since " + Instant.ofEpochMilli(node.stateSinceMillis());
-        if (copy.failed()) {
+        if (copy.nodeName().equals(shard.conflictNode())) {
+            return "has stable operations that the last primary lacks" + nodeState;
+        } else if (copy.failed()) {
             return "the copy is missing, corrupt or on a failed disk" + nodeState;
         } else if (metadata.isCopyPromotable(shard, copy)) {
-            return "holds every acknowledged write, and waits to be admitted again or promoted" + nodeState;
-        } else if (shard.findInSyncCopy(copy.nodeName()) != null) {
+            return (shard.findEligibleCopy(copy.nodeName()) == null ? "" : "eligible: ")
+                    + "holds every acknowledged write"
+                    + (metadata.isCopyProven(shard, copy) ? "" : " unless its disk is an old image")
+                    + ", and waits to be admitted again or promoted" + nodeState;
+        } else if (shard.findCandidate(copy.nodeName()) != null) {
             return "the node returned with an empty or old disk" + nodeState;
         } else if (copy.mayBeEmpty()) {
             return "not in sync since it was assigned or its disk was replaced; it may be empty" + nodeState;
@@ -63,13 +65,6 @@ public final class AllocationExplainer {
                         ? "; it may lack acknowledged writes"
                         : "; no write has been acknowledged since")
                 + nodeState;
-    }
-
-    /** Returns whether promoting {@code copy} could lose an acknowledged write. */
-    public static boolean mayLackAcknowledgedWrites(ClusterMetadata metadata, ShardMetadata shard, AssignedCopy copy) {
-        return shard.findInSyncCopy(copy.nodeName()) == null
-                ? copy.mayHaveMissedWrites()
-                : !metadata.isCopyPromotable(shard, copy);
     }
 
     /** Returns the shards that have a started copy on one of {@code nodeNames} and would refuse writes without them. */

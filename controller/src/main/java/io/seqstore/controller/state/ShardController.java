@@ -84,6 +84,12 @@ final class ShardController {
             getPendingShard(shard.shardId()).endWait();
         } else if (!report.usable() && !copy.failed() && shard.findCandidate(copy.nodeName()) != null) {
             editor.putShard(shard.withInSyncCopies(shard.inSyncCopies()).withAssignedCopy(copy.withFailed(true)));
+        } else if (shard.primaryTerm() > 0
+                && shard.findCandidate(copy.nodeName()) == null
+                && report.condition() != CopyReport.Condition.FAILED
+                && report.content().maxSeqNo() < 0) {
+            // An operator must not take files that were lost after the copy's removal for a complete copy.
+            editor.putShard(shard.withAssignedCopy(copy.withMayBeEmpty(true)));
         }
     }
 

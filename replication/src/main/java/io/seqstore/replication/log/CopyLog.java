@@ -59,8 +59,11 @@ public final class CopyLog {
         loadFromStore();
     }
 
-    /** Replaces all state with the store's, at process start and after a file copy. */
-    private void loadFromStore() {
+    /**
+     * Replaces all state with the store's, at process start and after a file copy. The installation resets the
+     * reconciled term, so an admission follows a new WAL record, which a disk image from before the installation lacks.
+     */
+    public void loadFromStore() {
         CopyState state = store.getState();
         historyId = state.historyId();
         term = state.term();
@@ -77,17 +80,6 @@ public final class CopyLog {
         heldSlots = new RangeSet();
         store.getTailBatches().forEach(this::holdBatch);
         resetLocalCheckpoint();
-    }
-
-    /**
-     * Loads an installed file copy, and counts the term as unpersisted until a new WAL record is durable. Without that record, a
-     * disk image from before the installation would have the log position of the admitted copy.
-     */
-    public void loadInstalledFiles() {
-        loadFromStore();
-        persistedTerm = -1;
-        stateChanged = true;
-        persistState();
     }
 
     /** Adopts a higher term. Nothing is discarded, but slots above the global checkpoint need a new confirmation. */

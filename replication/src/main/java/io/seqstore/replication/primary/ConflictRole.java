@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A former primary whose stable history another copy contradicts. Either may lack acknowledged writes, so it answers nothing,
- * and has the controller promote no other copy.
+ * and has the controller revoke the primary, also one that has succeeded it meanwhile.
  */
 public final class ConflictRole implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(ConflictRole.class);
@@ -48,7 +48,7 @@ public final class ConflictRole implements Role {
                     .controller()
                     .submitInSyncRequest(new InSyncRequest(
                             shard.shardId(),
-                            copy.getLog().getTerm(),
+                            shard.primaryTerm(),
                             shard.inSyncVersion(),
                             shard.inSyncCopies(),
                             shard.eligibleCopies(),

@@ -145,7 +145,7 @@ final class SnapshotReceiver {
                 },
                 _ -> {
                     stage = Stage.INSTALLED;
-                    log.loadInstalledFiles();
+                    log.loadFromStore();
                     copy.getRecovery().finishFileCopy();
                     listener.onCopyOpened(copy.getShardId(), log.getStore(), log.getGlobalCheckpoint());
                     close();

@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.NodeSelector;
+import io.seqstore.controller.allocation.PromotionAdvisor;
 import io.seqstore.search.query.JsonFields;
 import java.util.Comparator;
 import java.util.Locale;
@@ -44,13 +45,15 @@ final class ExplanationRenderer {
                 .put("history_id", shard.historyId());
         ArrayNode copies = body.putArray("copies");
         for (AssignedCopy copy : shard.assignedCopies()) {
+            boolean eligible = shard.findEligibleCopy(copy.nodeName()) != null;
             copies.addObject()
                     .put("node", copy.nodeName())
                     .put("primary", copy.nodeName().equals(shard.primaryNode()))
-                    .put("in_sync", metadata.isCopyPromotable(shard, copy))
+                    .put("in_sync", !eligible && metadata.isCopyPromotable(shard, copy))
+                    .put("eligible", eligible && metadata.isCopyPromotable(shard, copy))
                     .put(
                             "may_lack_acknowledged_writes",
-                            AllocationExplainer.mayLackAcknowledgedWrites(metadata, shard, copy))
+                            new PromotionAdvisor(metadata, shard).mayLackAcknowledgedWrites(copy))
                     .put("explanation", AllocationExplainer.explainCopy(metadata, shard, copy));
         }
         ArrayNode decisions = body.putArray("node_allocation_decisions");

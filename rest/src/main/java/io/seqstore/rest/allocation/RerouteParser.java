@@ -7,9 +7,12 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.PromotionAdvisor;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.search.query.JsonFields;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Parses the body of {@code _cluster/reroute}. It takes one command, so that a request succeeds or fails as a whole. */
@@ -43,7 +46,8 @@ final class RerouteParser {
                         admin,
                         metadata,
                         description,
-                        JsonFields.ofSupportedKeys(name, arguments, "index", "shard", "node", "accept_data_loss"),
+                        JsonFields.ofSupportedKeys(
+                                name, arguments, "index", "shard", "node", "accept_data_loss", "lost_nodes"),
                         name.equals("allocate_stale_primary"));
             default -> throw StoreException.ofIllegalArgument(description + " is not supported");
         };
@@ -67,6 +71,15 @@ final class RerouteParser {
         if (!command.getBoolean("accept_data_loss", false)) {
             throw StoreException.ofIllegalArgument(
                     description + " can lose acknowledged writes, and requires [accept_data_loss] to be true");
+        }
+        List<String> bypassedNodes =
+                new ArrayList<>(new PromotionAdvisor(metadata, shard).findBypassedNodes(nodeName, !expectsCopy));
+        bypassedNodes.removeAll(command.getStrings("lost_nodes"));
+        if (!bypassedNodes.isEmpty()) {
+            throw StoreException.ofIllegalArgument(
+                    description + " would overwrite the complete copies of " + metadata.describeShard(shard.shardId())
+                            + " on the nodes " + bypassedNodes
+                            + "; start those nodes and see _cluster/allocation/explain, or, if their disks are gone, name them in [lost_nodes] or with promote-stale --lost-node");
         }
         var promotion = new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName);
         return new PromotionGuard(admin, metadata, promotion).checkCopy(expectsCopy);

@@ -4,12 +4,15 @@ import static io.seqstore.simulator.check.InvariantViolation.checkRule;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.simulator.check.CheckedStore;
 import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.check.EveryCandidateLost;
 import io.seqstore.simulator.check.ShardModel;
 import java.util.Collection;
 import java.util.HashMap;
@@ -131,7 +134,15 @@ public final class ClusterChecker {
             cluster.getCoverage().countState(Coverage.State.FORCED_PROMOTION);
             cluster.getModel(shard.shardId(), previous.historyId()).abandonHistory();
             intactCopies.removeIf(key -> key.shardId().equals(shard.shardId()));
+        } else if (shard.primaryNode() != null && shard.primaryTerm() > previous.primaryTerm()) {
+            requireIntactCandidate(previous, shard);
         }
+        countStateIf(shard.primaryNode() == null && shard.handoffNode() != null, Coverage.State.MERGE_BEFORE_PROMOTION);
+        countStateIf(
+                !previous.eligibleCopies().isEmpty()
+                        && shard.eligibleCopies().isEmpty()
+                        && shard.inSyncCopies().equals(previous.inSyncCopies()),
+                Coverage.State.ELIGIBLE_COPY_RELEASED);
         checkInSyncCopies(shard);
         for (InSyncCopy member : shard.inSyncCopies()) {
             // A delayed admission can name an incarnation whose files have been replaced since.
@@ -149,6 +160,34 @@ public final class ClusterChecker {
         if (previous.primaryTerm() > 0 && shard.primaryTerm() > previous.primaryTerm()) {
             countPromotion(previous, shard);
         }
+    }
+
+    /** Ends the run if a restored disk is promoted without evidence, and no intact candidate was left that the controller could have waited for. */
+    private void requireIntactCandidate(ShardMetadata previous, ShardMetadata shard) {
+        ClusterMetadata metadata = cluster.getController().getMetadata();
+        List<InSyncCopy> usableCandidates = streamCandidates(previous)
+                .filter(member -> {
+                    AssignedCopy copy = shard.findAssignedCopy(member.nodeName());
+                    return copy != null && metadata.isCopyPromotable(previous, copy);
+                })
+                .toList();
+        boolean anyRestored = !usableCandidates.stream().allMatch(this::hasSurvived);
+        boolean proven = metadata.isCopyProven(
+                previous, requireNonNull(shard.findAssignedCopy(requireNonNull(shard.primaryNode()))));
+        if (anyRestored
+                && !proven
+                && usableCandidates.stream().noneMatch(this::hasSurvived)
+                && !cluster.getModel(shard.shardId()).isAbandoned()) {
+            cluster.getModel(shard.shardId()).abandonHistory();
+            // A controller would catch what its listener throws.
+            cluster.getScheduler().scheduleEvent(0, () -> {
+                throw new EveryCandidateLost(previous + " became " + shard);
+            });
+        }
+        countStateIf(anyRestored && previous.primaryNode() == null, Coverage.State.UNDETECTED_IMAGE_COMPARED);
+        countStateIf(
+                previous.findEligibleCopy(requireNonNull(shard.primaryNode())) != null,
+                Coverage.State.ELIGIBLE_COPY_PROMOTED);
     }
 
     private void countPromotion(ShardMetadata previous, ShardMetadata shard) {

@@ -153,6 +153,19 @@ public final class SimulatedNode {
         }
     }
 
+    /** Takes an image, and returns the action that ends the process and restores it without telling the controller. */
+    public Runnable captureDiskImage() {
+        if (mediaDamaged) {
+            return this::killProcess;
+        }
+        MemoryDisk image = disk.copyAfterPowerLoss(scheduler.getRandom());
+        return () -> {
+            endProcess("returns to a recent disk image");
+            cluster.getCoverage().countState(Coverage.State.RECENT_DISK_IMAGE);
+            replaceDisk(image);
+        };
+    }
+
     /** Inverts a random byte of a random file whose path ends with {@code pathSuffix}. */
     public void flipRandomByte(String pathSuffix) {
         Path path = scheduler.drawElement(disk.listFiles().stream()
@@ -258,7 +271,7 @@ public final class SimulatedNode {
         clockOffsetMillis = millis;
     }
 
-    Command.@Nullable RecordFinalPosition findMemoryRecord() {
+    public Command.@Nullable RecordFinalPosition findMemoryRecord() {
         return memoryRecord;
     }
 

@@ -208,7 +208,10 @@ enum Mutation {
             "RetentionScenarioTest#copyIsAdmittedOnlyAfterItsCheckpointIsPersisted"),
     COUNT_EARLIER_BARRIER_ANSWER("copy/ReadQueue", "&& barriersInFlight.getFirst().id() <= passedBarrierId", ""),
     ADMIT_FILE_COPY_WITHOUT_LOG_RECORD(
-            "log/CopyLog", "persistedTerm = -1;", "", "RetentionScenarioTest#imageFromBeforeAFileCopyIsNotPromoted"),
+            "primary/PeerSession",
+            "return reconciled ?",
+            "return true ?",
+            "RetentionScenarioTest#imageFromBeforeAFileCopyIsNotPromoted"),
     OVERLAP_FILE_COPIES(
             "replica/ReplicaRole",
             "copy.getExecutor().hasRunningTasks()",
@@ -234,6 +237,145 @@ enum Mutation {
             "report.term() == 0",
             "false",
             "AssignmentScenarioTest#corruptOnlyCopyOfANewShardIsReplacedWithoutARestart"),
+    PROVE_DISK_WITHOUT_EVIDENCE(
+            "state/NodeRegistry",
+            "previous.positionFinal ? node.oldestProvenIncarnation()",
+            "true ? node.oldestProvenIncarnation()"),
+    IGNORE_FINAL_POSITION(
+            "state/NodeRegistry",
+            "command.logPosition(), true",
+            "command.logPosition(), false",
+            "EvidenceScenarioTest#shutdownPositionLetsARebootedCopyBePromotedAlone"),
+    PROVE_DISK_BELOW_FINAL_POSITION(
+            "state/NodeRegistry",
+            "command.logPosition(), true",
+            "0, true",
+            "EvidenceScenarioTest#recordInMemoryRevealsARecentImage"),
+    PROVE_DISK_BY_LATER_EVIDENCE(
+            "state/NodeRegistry",
+            "? node.oldestProvenIncarnation()",
+            "? oldestTrustedIncarnation",
+            "EvidenceScenarioTest#evidenceOfALaterRunDoesNotProveTheDiskThatItStartedWith"),
+    PROVE_DISK_BY_EARLIER_EVIDENCE(
+            "state/NodeRegistry",
+            "node != null && node.incarnation() == incarnation",
+            "node != null && (positionFinal || node.incarnation() == incarnation)",
+            "EvidenceScenarioTest#delayedFinalPositionOfAnEarlierRunIsNoEvidence"),
+    PROMOTE_AFTER_TIMEOUT(
+            "state/PrimarySelector",
+            "metadata.isDiskTrusted(shard, copy)), pending)",
+            "metadata.isDiskTrusted(shard, copy)), pending) && !pending.hasWaited(5_000, nowMillis)",
+            "EvidenceScenarioTest#recentImageWaitsForTheOtherCopies"),
+    WAIT_ONLY_FOR_IN_SYNC_COPIES(
+            "state/PrimarySelector",
+            "metadata.isDiskTrusted(shard, copy)",
+            "metadata.isDiskTrusted(shard, copy) && shard.findInSyncCopy(copy.nodeName()) != null",
+            "EvidenceScenarioTest#recentImageWaitsForAnEligibleCopy"),
+    COUNT_FAILED_DISK_AS_REPORTED(
+            "state/PrimarySelector",
+            "&& report.condition() != CopyReport.Condition.FAILED",
+            "",
+            "EvidenceScenarioTest#recentImageWaitsForACopyWhoseDiskFailed"),
+    PROMOTE_WITHOUT_MERGE(
+            "state/PrimarySelector",
+            "report.content().covers(other.content())",
+            "true",
+            "MergeScenarioTest#imageWithTheHighestSlotFetchesTheAcknowledgedWriteThatItLacks"),
+    REPORT_BEFORE_FSYNC(
+            "CopyReporter",
+            "!log.hasPendingSync() &&",
+            "",
+            "MergeScenarioTest#successorIsPromotedOnlyOnceTheFetchedOperationsAreDurable"),
+    FORGET_RECONCILED_TERM(
+            "log/CopyLog",
+            "store.appendState(term, reconciledTerm,",
+            "store.appendState(term, 0,",
+            "MergeScenarioTest#imageDoesNotReviveAnOperationThatALaterTermVoided"),
+    MERGE_EARLIER_RECONCILIATION(
+            "replica/MergeRole",
+            "&& response.reconciledTerm() == log.getContent().reconciledTerm()",
+            "",
+            "MergeScenarioTest#successorIgnoresOperationsFromAnEarlierReconciliation"),
+    MERGE_WITHOUT_HIGHEST_SLOT(
+            "replica/MergeRole",
+            "response.maxSeqNo() > log.getMaxSeqNo()",
+            "false",
+            "MergeScenarioTest#promotionVoidsFromTheHighestSlotThatAnyCopyReported"),
+    STABILIZE_DURING_RECONCILIATION(
+            "primary/PrimaryRole",
+            "stage == Stage.ACTIVE && !copy.hasEligibleCopies()",
+            "!copy.hasEligibleCopies()",
+            "MergeScenarioTest#noVoidIsStableBeforeEveryCopyHasRecordedTheReconciliation"),
+    RECONCILE_WITHOUT_RECORD(
+            "primary/PeerSession",
+            "reconciled |= acknowledgment.reconciled();",
+            "reconciled = true;",
+            "MergeScenarioTest#primaryWaitsForTheRecordOfAReconciliationBesidesItsVoids"),
+    ANSWER_DESPITE_CONFLICT(
+            "OpenCopy",
+            "conflictNode != null",
+            "false",
+            "HistoryConflictScenarioTest#shardStopsAnsweringWhenACopyHasStableOperationsThatThePrimaryVoided"),
+    FOLLOW_SUCCESSOR_DESPITE_CONFLICT(
+            "OpenCopy",
+            "role instanceof ConflictRole &&",
+            "false &&",
+            "HistoryConflictScenarioTest#conflictStopsASuccessorThatCannotReachTheConflictingCopy"),
+    PROMOTE_DESPITE_CONFLICT(
+            "state/PrimarySelector",
+            "shard.conflictNode() != null",
+            "false",
+            "HistoryConflictScenarioTest#shardStopsAnsweringWhenACopyHasStableOperationsThatThePrimaryVoided"),
+    IGNORE_STABLE_VOIDS_BEYOND_PRIMARY(
+            "primary/PeerSession",
+            "report.globalCheckpoint() > log.getMaxSeqNo() ||",
+            "",
+            "HistoryConflictScenarioTest#shardStopsAnsweringWhenACopyHasStableVoidsBeyondThePrimary"),
+    NO_ELIGIBLE_COPIES(
+            "primary/InSyncManager",
+            "eligibleCopies.add(peer.identity);",
+            "",
+            "EligibleCopyScenarioTest#secondToLastCopyTakesOverFromAnErasedLastOne"),
+    COUNT_DEAD_COPY_AS_WRITABLE(
+            "primary/InSyncManager",
+            "&& canAcknowledge(peer)",
+            "",
+            "EligibleCopyScenarioTest#removedCopyIsEligibleIfTheRemainingReplicaIsDeadToo"),
+    WRITE_WITH_ELIGIBLE_COPIES(
+            "copy/CopyContext",
+            "shard.permitsWrites(getMinInSyncCopies())",
+            "shard.inSyncCopies().size() >= getMinInSyncCopies()",
+            "EligibleCopyScenarioTest#primaryAcknowledgesNothingUntilItHasGivenUpItsEligibleCopies"),
+    STABILIZE_WITH_ELIGIBLE_COPIES(
+            "primary/PrimaryRole",
+            "&& !copy.hasEligibleCopies()",
+            "",
+            "EligibleCopyScenarioTest#checkpointDoesNotPassWhatAnEligibleCopyLacks"),
+    STABILIZE_BEFORE_RELEASE_IS_COMMITTED(
+            "primary/PrimaryRole",
+            "inSyncManager.releaseEligibleCopies();",
+            "inSyncManager.releaseEligibleCopies(); log.advanceGlobalCheckpoint(group.computeGlobalCheckpoint());",
+            "EligibleCopyScenarioTest#checkpointAdvancesOnlyOnceTheEndOfEligibilityIsCommitted"),
+    KEEP_ELIGIBLE_COPIES_DESPITE_READ(
+            "primary/InSyncManager",
+            "return releasingEligibleCopies ||",
+            "return",
+            "EligibleCopyScenarioTest#lastCopyGivesUpTheEligibleOneForAReadThatNeedsAHigherCheckpoint"),
+    READ_WITHOUT_FENCING_ELIGIBLE_COPIES(
+            "primary/TermConfirmation",
+            "copy.hasEligibleCopies() &&",
+            "false &&",
+            "EligibleCopyScenarioTest#cutOffPrimaryAnswersNoReadAfterAnEligibleCopyHasSucceededIt"),
+    DISCARD_ELIGIBLE_COPY(
+            "primary/PeerSession",
+            "peer.isRequired(), peer.isCandidate(copy.getShard()),",
+            "peer.isRequired(), peer.isRequired(),",
+            "EligibleCopyScenarioTest#corruptEligibleCopyKeepsItsFilesUntilItIsNoCandidate"),
+    COPY_FILES_TO_ELIGIBLE_COPY(
+            "primary/PeerSession",
+            "if (peer.isCandidate(copy.getShard()))",
+            "if (peer.isRequired())",
+            "EligibleCopyScenarioTest#eligibleCopyTakesAFileCopyOnlyOnceItIsNoCandidate"),
     TRUST_OLD_DISK("state/NodeRegistry", "&& command.logPosition() >= previous.logPosition", ""),
     TRUST_ABANDONED_DISK(
             "state/NodeRegistry",

@@ -46,6 +46,25 @@ class HistoryConflictScenarioTest extends Scenario {
         assertConflictStopsShard("a", seqNo);
     }
 
+    @Test
+    void conflictStopsASuccessorThatCannotReachTheConflictingCopy() {
+        indexDocument("a");
+        saveUndetectableImage();
+        indexDocument("a");
+        promoteImageWithoutReplicaB();
+        network.blockLink(primary.getName(), replicaB.getName());
+        Runnable unblockController = network.blockLink(replicaA.getName(), SimulatedController.ADDRESS);
+        replicaB.startProcess();
+        cluster.runUntil(
+                "the replica is promoted",
+                () -> primary.getName().equals(getShard().primaryNode()));
+        scheduler.runFor(1_000);
+        unblockController.run();
+        scheduler.runFor(5_000);
+
+        assertThat(getShard().conflictNode()).isEqualTo(replicaB.getName());
+    }
+
     private void saveUndetectableImage() {
         replicaA.saveDiskImage();
         replicaA.setWithholdingLogPositions(true);
@@ -65,6 +84,7 @@ class HistoryConflictScenarioTest extends Scenario {
 
     private void assertConflictStopsShard(String id, long seqNo) {
         network.blockLink(replicaA.getName(), SimulatedController.ADDRESS);
+        network.blockLink(primary.getName(), replicaB.getName());
         replicaB.startProcess();
         scheduler.runFor(500);
         assertThat(awaitFailure(sendGet(replicaA, id)).getStatus()).isEqualTo(503);

@@ -67,7 +67,7 @@ class RestartScenarioTest extends Scenario {
         cluster.runUntilConverged();
         long seqNo = indexDocument("a").getSeqNo(0);
 
-        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
         replicaA.restoreDiskImage(true);
         replicaA.startProcess();
         scheduler.runFor(20_000);
@@ -96,7 +96,7 @@ class RestartScenarioTest extends Scenario {
         network.unblockAllLinks();
         long seqNo = indexDocument("a").getSeqNo(0);
 
-        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
         replicaA.restoreDiskImage(true);
         replicaA.startProcess();
         scheduler.runFor(20_000);
@@ -120,7 +120,7 @@ class RestartScenarioTest extends Scenario {
         InSyncRequest delayedAdmission =
                 new InSyncRequest(shardId, 1, getShard().inSyncVersion(), members, null);
 
-        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
         replicaA.flipRandomByte("manifest");
         replicaA.startProcess();
         scheduler.runFor(200);
@@ -169,7 +169,7 @@ class RestartScenarioTest extends Scenario {
         replicaA.saveDiskImage();
         indexDocument("a");
         scheduler.runFor(1_000);
-        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
         replicaA.restoreDiskImage(true);
         replicaA.startProcess();
         scheduler.runFor(20_000);

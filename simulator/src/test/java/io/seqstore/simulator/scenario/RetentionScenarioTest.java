@@ -180,7 +180,7 @@ class RetentionScenarioTest extends Scenario {
         network.unblockAllLinks();
         cluster.runUntil("the copy is admitted", () -> isInSyncSet(replicaA));
 
-        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
         replicaA.restoreDiskImage(true);
         replicaA.startProcess();
         scheduler.runFor(20_000);

@@ -139,6 +139,15 @@ abstract class Scenario {
         cluster.runUntil("the copy is removed", () -> !isInSyncSet(node));
     }
 
+    /** Stops each node as SIGTERM does, once the others have noticed that the previous one is gone. */
+    void stopInTurn(SimulatedNode... nodes) {
+        for (SimulatedNode node : nodes) {
+            node.stopGracefully();
+            cluster.runUntil("the node stops", () -> node.findProcess() == null);
+            scheduler.runFor(2_000);
+        }
+    }
+
     /** The failure detector waits four times as long while most nodes are silent. */
     void waitUntilAbsent(SimulatedNode... nodes) {
         cluster.runUntil(

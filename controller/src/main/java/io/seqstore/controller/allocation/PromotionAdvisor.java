@@ -1,0 +1,98 @@
+package io.seqstore.controller.allocation;
+
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Tells an operator why a shard has no primary, and which complete copies a forced promotion would overwrite. */
+public final class PromotionAdvisor {
+    private final ClusterMetadata metadata;
+    private final ShardMetadata shard;
+
+    public PromotionAdvisor(ClusterMetadata metadata, ShardMetadata shard) {
+        this.metadata = metadata;
+        this.shard = shard;
+    }
+
+    /** Returns whether promoting {@code copy} could lose an acknowledged write, provided that its disk is no undetected image. */
+    public boolean mayLackAcknowledgedWrites(AssignedCopy copy) {
+        return shard.conflictNode() != null
+                || (shard.findCandidate(copy.nodeName()) == null
+                        ? copy.mayHaveMissedWrites() || copy.mayBeEmpty()
+                        : !metadata.isCopyPromotable(shard, copy));
+    }
+
+    /**
+     * Returns the other nodes whose copies hold acknowledged writes that a forced promotion of {@code nodeName} may lose. An
+     * operator who promotes a stale copy has thereby declared the absent in-sync copies lost.
+     *
+     * @param empty whether the shard is to start without documents
+     */
+    public List<String> findBypassedNodes(String nodeName, boolean empty) {
+        AssignedCopy target = shard.findAssignedCopy(nodeName);
+        if (!empty && target != null && !mayLackAcknowledgedWrites(target)) {
+            return List.of();
+        }
+        return listNodes(copy -> !copy.equals(target)
+                && !mayLackAcknowledgedWrites(copy)
+                && (empty || isRunning(copy) || shard.findInSyncCopy(copy.nodeName()) == null));
+    }
+
+    /** The shard has had a primary, and has no started one. */
+    String explainMissingPrimary() {
+        if (shard.conflictNode() != null) {
+            return "history conflict: the copy on node [" + shard.conflictNode()
+                    + "] has stable operations that the last primary lacks,"
+                    + " so an old disk was promoted. Export the copies with seqstore salvage, then choose one with the reroute command allocate_stale_primary";
+        } else if (shard.handoffNode() != null && shard.primaryNode() == null) {
+            return "no disk is proven to be current, so the copy on node [" + shard.handoffNode()
+                    + "] fetches the operations that only the other copies hold, and is then promoted" + explainWait();
+        }
+        List<String> candidates = listNodes(copy -> metadata.isCopyPromotable(shard, copy));
+        List<String> runningCandidates = listNodes(copy -> metadata.isCopyPromotable(shard, copy) && isRunning(copy));
+        if (!runningCandidates.isEmpty()) {
+            return "the copies on the nodes " + runningCandidates
+                    + " are candidates. Unless a disk is proven to be current, as after a clean shutdown"
+                    + " or a crash without a reboot, they are first compared with the others" + explainWait();
+        }
+        List<String> completeCopies = listNodes(copy -> !mayLackAcknowledgedWrites(copy));
+        String remedy = " the old primary and use the reroute command allocate_stale_primary";
+        if (!candidates.isEmpty()) {
+            return "the shard waits for an in-sync or eligible copy on the nodes " + candidates
+                    + ". Start them. If none can be recovered, stop" + remedy;
+        }
+        return "no in-sync or eligible copy is usable. A node whose disk failed brings its copy back when it restarts. Otherwise stop"
+                + remedy
+                + (completeCopies.isEmpty()
+                        ? ""
+                        : " on one of the nodes " + completeCopies + ", whose copies hold every acknowledged write");
+    }
+
+    private String explainWait() {
+        List<String> awaitedNodes = listNodes(copy -> !isRunning(copy) && metadata.isDiskTrusted(shard, copy));
+        if (awaitedNodes.isEmpty()) {
+            awaitedNodes = listNodes(copy -> copy.failed() && metadata.isDiskTrusted(shard, copy));
+        }
+        if (awaitedNodes.isEmpty()) {
+            // Only after a loss of metadata does a promotion wait for these.
+            awaitedNodes = listNodes(copy -> !isRunning(copy));
+        }
+        return awaitedNodes.isEmpty()
+                ? ""
+                : ". The shard waits for the nodes " + awaitedNodes
+                        + ". Start or restart them, with an empty disk if theirs is lost, or declare a stopped node lost with DELETE /_cluster/nodes/NAME";
+    }
+
+    private boolean isRunning(AssignedCopy copy) {
+        return metadata.getNode(copy.nodeName()).isReachable();
+    }
+
+    private List<String> listNodes(Predicate<AssignedCopy> filter) {
+        return shard.assignedCopies().stream()
+                .filter(filter)
+                .map(AssignedCopy::nodeName)
+                .toList();
+    }
+}

@@ -1,0 +1,158 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.controller.state.Command;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When a restarted copy is promoted alone, and when it waits for the others. */
+class EvidenceScenarioTest extends Scenario {
+    @Test
+    void recentImageWaitsForTheOtherCopies() {
+        long seqNo = rebootWithImageOnReplicaA();
+        replicaA.startProcess();
+        assertNoPromotion();
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
+    void imageFromATimeWithoutAQuorumWaitsForTheOtherCopies() {
+        controller.setQuorum(false);
+        Runnable restoreImage = replicaA.captureDiskImage();
+        long seqNo = indexDocument("a").getSeqNo(0);
+        scheduler.runFor(20_000);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        restoreImage.run();
+        controller.setQuorum(true);
+        replicaA.startProcess();
+        assertNoPromotion();
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
+    void recordInMemoryLetsAKilledCopyBePromotedAlone() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
+        replicaA.startProcess();
+        cluster.runUntil(
+                "the copy is promoted",
+                () -> getStatus(replicaA) != null && getStatus(replicaA).primary());
+
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
+    }
+
+    @Test
+    void recordInMemoryRevealsARecentImage() {
+        replicaA.setWithholdingLogPositions(true);
+        Runnable restoreImage = replicaA.captureDiskImage();
+        indexDocument("a");
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
+        restoreImage.run();
+        List.of(primary, replicaB).forEach(SimulatedNode::eraseDisk);
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+        assertNoPromotion();
+    }
+
+    @Test
+    void shutdownPositionLetsARebootedCopyBePromotedAlone() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        stopInTurn(replicaA, replicaB, primary);
+        primary.cutPower();
+        primary.startProcess();
+        cluster.runUntil("the copy is promoted", () -> getShard().primaryTerm() > 1);
+
+        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+    }
+
+    @Test
+    void evidenceOfALaterRunDoesNotProveTheDiskThatItStartedWith() {
+        rebootWithImageOnReplicaA();
+        replicaA.startProcess();
+        scheduler.runFor(1_000);
+        replicaA.killProcess();
+        replicaA.startProcess();
+
+        assertNoPromotion();
+    }
+
+    @Test
+    void delayedFinalPositionOfAnEarlierRunIsNoEvidence() {
+        Command earlierPosition = replicaA.findMemoryRecord();
+        stopAndAwaitRemoval(replicaA);
+        replicaA.startProcess();
+        cluster.runUntilConverged();
+        rebootWithImageOnReplicaA();
+        controller.commitCommand(earlierPosition);
+        replicaA.startProcess();
+
+        assertNoPromotion();
+    }
+
+    @Test
+    void recentImageWaitsForACopyWhoseDiskFailed() {
+        long seqNo = rebootWithImageOnReplicaA();
+        replicaB.startProcess();
+        scheduler.runFor(1_000);
+        replicaB.getProcess().expectFailures();
+        replicaB.getProcess().runOnHost(host -> host.onLogFailure(new IOException("injected failure")));
+        primary.eraseDisk();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertNoPromotion();
+
+        replicaB.killProcess();
+        replicaB.startProcess();
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
+    void recentImageWaitsForAnEligibleCopy() {
+        primary.setWithholdingLogPositions(true);
+        Runnable restoreImage = primary.captureDiskImage();
+        long seqNo = indexDocument("a").getSeqNo(0);
+        List.of(replicaA, replicaB).forEach(this::stopAndAwaitRemoval);
+        primary.cutPower();
+        restoreImage.run();
+        primary.startProcess();
+        assertNoPromotion();
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
+    void operatorEndsTheWaitByDeclaringTheAbsentNodeLost() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
+        assertNoPromotion();
+
+        controller.commitCommand(new Command.RemoveNode(primary.getName()));
+        indexDocument("b");
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
+        assertThat(getShard().historyId()).isOne();
+    }
+
+    /** Returns the sequence number of an acknowledged write that the image lacks. */
+    private long rebootWithImageOnReplicaA() {
+        replicaA.setWithholdingLogPositions(true);
+        Runnable restoreImage = replicaA.captureDiskImage();
+        long seqNo = indexDocument("a").getSeqNo(0);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        restoreImage.run();
+        return seqNo;
+    }
+
+    private void assertNoPromotion() {
+
+        scheduler.runFor(20_000);
+        assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isFalse();
+    }
+}

@@ -33,6 +33,10 @@ public final class AggregationResults {
     public void renderFields(RenderContext context) throws IOException {
         for (int index = 0; index < results.length; index++) {
             Aggregations.Entry entry = aggregations.entries.get(index);
+            if (entry.aggregation() instanceof KeyListAggregation keyList) {
+                context.keysByTerms.put(keyList.owner(), ((KeyedResult) results[index]).buckets.keySet());
+                continue;
+            }
             context.generator.writeObjectFieldStart(
                     context.typedKeys
                             ? results[index].getTypeName(context.fieldTypes) + "#" + entry.name()

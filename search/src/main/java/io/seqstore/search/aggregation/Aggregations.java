@@ -6,7 +6,6 @@ import io.seqstore.search.query.QueryParser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The named aggregations of a request, or those nested in a bucket aggregation. Immutable. */
@@ -18,28 +17,40 @@ public final class Aggregations {
 
     final List<Entry> entries;
 
+    static final Aggregations NONE = new Aggregations(List.of());
+
     private Aggregations(List<Entry> entries) {
         this.entries = entries;
     }
 
     /** Parses the {@code aggs} or {@code aggregations} key of {@code parent}. */
     public static Aggregations parse(JsonFields parent, QueryParser queryParser) {
-        return parse(parent, queryParser, new AtomicInteger());
+        List<Entry> parsed = new ArrayList<>();
+        List<Entry> topLevel = parse(parent, queryParser, parsed).entries;
+        List<Entry> entries = new ArrayList<>();
+        // These come first, because rendering the others needs them.
+        for (Entry entry : parsed) {
+            if (entry.aggregation instanceof TermsAggregation terms
+                    && terms.minDocumentCount == 0
+                    && !topLevel.contains(entry)) {
+                entries.add(new Entry(entry.name, new KeyListAggregation(terms, terms.createKeyListing()), null));
+            }
+        }
+        entries.addAll(topLevel);
+        return new Aggregations(entries);
     }
 
-    private static Aggregations parse(JsonFields parent, QueryParser queryParser, AtomicInteger totalCount) {
+    /** @param parsed receives the aggregations of all levels */
+    private static Aggregations parse(JsonFields parent, QueryParser queryParser, List<Entry> parsed) {
         JsonNode definitions = parent.getNode(parent.getNode("aggs") != null ? "aggs" : "aggregations");
         List<Entry> entries = new ArrayList<>();
         if (definitions == null) {
             return new Aggregations(entries);
         }
         for (String name : new JsonFields("aggregations", definitions).getUnreadKeys()) {
-            if (totalCount.incrementAndGet() > MAX_AGGREGATION_COUNT) {
-                throw JsonFields.createError(
-                        "the request has more than the limit of [" + MAX_AGGREGATION_COUNT + "] aggregations");
-            }
+
             JsonFields definition = new JsonFields(name, definitions.get(name));
-            Aggregations children = parse(definition, queryParser, totalCount);
+            Aggregations children = parse(definition, queryParser, parsed);
             JsonNode meta = definition.getNode("meta");
             List<String> types = definition.getUnreadKeys();
             if (types.size() != 1) {
@@ -48,6 +59,11 @@ public final class Aggregations {
             String type = types.getFirst();
             entries.add(
                     new Entry(name, parseAggregation(type, definition.requireNode(type), children, queryParser), meta));
+            parsed.add(entries.getLast());
+            if (parsed.size() > MAX_AGGREGATION_COUNT) {
+                throw JsonFields.createError(
+                        "the request has more than the limit of [" + MAX_AGGREGATION_COUNT + "] aggregations");
+            }
         }
         return new Aggregations(entries);
     }

@@ -1,6 +1,7 @@
 package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.TypedValue;
 import java.util.ArrayList;
@@ -56,6 +57,17 @@ final class BucketOrder implements Comparator<Map.Entry<TypedValue, Bucket>> {
             path.add(matcher.group(group + 1));
         }
         return path;
+    }
+
+    /** Returns the order of buckets whose counts and metrics are equal. */
+    BucketOrder getKeyOrder() {
+        boolean descending = criteria.stream()
+                .filter(criterion -> criterion.kind == Kind.KEY)
+                .findFirst()
+                .map(Criterion::descending)
+                .orElse(false);
+        return new BucketOrder(
+                Json.MAPPER.createObjectNode().put("_key", descending ? "desc" : "asc"), Aggregations.NONE);
     }
 
     boolean isByDescendingCount() {

@@ -102,7 +102,10 @@ final class HistogramAggregation implements Aggregation {
                 }
                 context.generator.writeFieldName("key");
                 ValueFormat.writeRawValue(entry.getKey(), context.generator);
+                boolean wasInGapBucket = context.isInGapBucket;
+                context.isInGapBucket |= entry.getValue().documentCount == 0;
                 context.endBucket(entry.getValue());
+                context.isInGapBucket = wasInGapBucket;
             }
             context.endBuckets();
         }

@@ -3,9 +3,13 @@ package io.seqstore.search.aggregation;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.FieldTypes;
+import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.sort.DocumentPositions;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 
 /** The destination of one response's aggregations. It enforces the bucket limit. */
 public final class RenderContext {
@@ -15,6 +19,13 @@ public final class RenderContext {
     final boolean typedKeys;
     final FieldTypes fieldTypes;
     final DocumentPositions positions;
+
+    /** See {@link KeyListAggregation}. */
+    final Map<TermsAggregation, Set<TypedValue>> keysByTerms = new HashMap<>();
+
+    /** As in Elasticsearch, {@code terms} lists no keys within a bucket that fills a gap of a histogram. */
+    boolean isInGapBucket;
+
     private int bucketCount;
 
     public RenderContext(

@@ -11,6 +11,7 @@ import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code terms} aggregation. Each shard, and then each node, passes on its first {@code shard_size} buckets. */
@@ -37,6 +38,22 @@ final class TermsAggregation implements Aggregation {
         this.exclude = KeyFilter.parse(fields, "exclude");
         fields.getChoice("show_term_doc_count_error", "false");
         fields.ignoreKeys("collect_mode", "execution_hint", "shard_min_doc_count");
+    }
+
+    private TermsAggregation(TermsAggregation owner) {
+        this.options = owner.options;
+        this.children = Aggregations.NONE;
+        this.order = owner.order.getKeyOrder();
+        this.size = owner.size;
+        this.shardSize = owner.shardSize;
+        this.minDocumentCount = 0;
+        this.include = owner.include;
+        this.exclude = owner.exclude;
+    }
+
+    /** Returns an aggregation that selects the same keys as this one does among empty buckets. */
+    TermsAggregation createKeyListing() {
+        return new TermsAggregation(this);
     }
 
     @Override
@@ -122,11 +139,22 @@ final class TermsAggregation implements Aggregation {
 
         @Override
         public void renderFields(RenderContext context) throws IOException {
-            List<Map.Entry<TypedValue, Bucket>> selected = selectBuckets(size, minDocumentCount);
+            if (!context.isInGapBucket) {
+                Bucket emptyBucket = Bucket.createEmpty(children);
+                context.keysByTerms
+                        .getOrDefault(TermsAggregation.this, Set.of())
+                        .forEach(key -> buckets.putIfAbsent(key, emptyBucket));
+            }
+            List<Map.Entry<TypedValue, Bucket>> selected = selectBuckets(size, minDocumentCount).stream()
+                    .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
+                    .toList();
+
+            long omittedCount = countDocumentsOutside(selected, minDocumentCount);
+            // Otherwise each parent bucket would keep all listed keys.
+            buckets.values().removeIf(bucket -> bucket.documentCount == 0);
             ValueFormat format = options.resolveFormat(context.fieldTypes);
             context.generator.writeNumberField("doc_count_error_upper_bound", countError);
-            context.generator.writeNumberField(
-                    "sum_other_doc_count", otherDocumentCount + countDocumentsOutside(selected, minDocumentCount));
+            context.generator.writeNumberField("sum_other_doc_count", otherDocumentCount + omittedCount);
             context.startBuckets(false);
             for (Map.Entry<TypedValue, Bucket> entry : selected) {
                 context.startBucket("");

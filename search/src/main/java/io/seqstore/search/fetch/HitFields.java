@@ -215,7 +215,9 @@ final class HitFields {
     private void appendSourceValue(List<SourceField> variants, JsonNode value, ArrayNode output) {
         for (SourceField variant : variants) {
             FieldKind kind = variant.mapping.kind();
-            if (value.asText().length() > variant.mapping.getIgnoreAbove()) {
+            if (value.asText().length() > variant.mapping.getIgnoreAbove()
+                    || (kind.isInteger() && Math.abs(value.asDouble()) > (kind == FieldKind.LONG ? 0x1p63 : 0x1p64))
+                    || (!variant.equals(variants.getFirst()) && !isOwnType(variant, value, variants))) {
                 continue;
             }
             if (variant.untyped) {
@@ -234,6 +236,19 @@ final class HitFields {
                 // The value does not fit this variant.
             }
         }
+    }
+
+    /** A value that does not fit the type of its field is indexed under its own, whichever variant is older. */
+    private static boolean isOwnType(SourceField variant, JsonNode value, List<SourceField> variants) {
+        return switch (variant.mapping.kind()) {
+            case BOOLEAN -> value.isBoolean();
+            case LONG, UNSIGNED_LONG -> value.isIntegralNumber();
+            case FLOAT, DOUBLE -> value.isNumber() && !(value.isIntegralNumber() && value.canConvertToLong());
+            case DATE, DATE_NANOS -> value.isTextual();
+            default ->
+                value.isTextual()
+                        && variants.stream().noneMatch(other -> other.inputFormat.acceptsDate(value.asText()));
+        };
     }
 
     private TypedValue parseIndexedValue(SourceField variant, JsonNode value) {

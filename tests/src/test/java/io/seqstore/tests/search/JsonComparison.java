@@ -28,7 +28,7 @@ final class JsonComparison {
                     .findFirst()
                     .orElse(null);
         }
-        double tolerance = path.endsWith("_score") ? 1e-4 : 1e-9;
+        double tolerance = path.endsWith("_score") ? 1e-4 : Math.max(1e-9, 4 * Math.ulp(expected.asDouble()));
         boolean isEqual = (expected.isDouble() && actual.isDouble())
                 ? Math.abs(expected.asDouble() - actual.asDouble()) <= tolerance
                 : expected.equals(actual);

@@ -20,14 +20,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Sends the same documents and random requests to OpenSearch, with one shard, and to a seqstore cluster, with three, and
- * compares the responses. {@code -Ddifferential.seed} and {@code -Ddifferential.requests} select other requests.
+ * Sends the same documents and random requests to OpenSearch, with one shard, and to a seqstore cluster, with several
+ * on three nodes, and compares the response of each node. {@code -Ddifferential.seed} and {@code -Ddifferential.requests} select other requests.
  */
 @Tag("external")
 class OpenSearchDifferentialIT {
@@ -40,6 +41,10 @@ class OpenSearchDifferentialIT {
     private static final String NO_TOTAL_OPTION = ",\"track_total_hits\":false";
     private static final String PARAMETERS = "?typed_keys=true&request_cache=false";
 
+    /** The last target has indices whose mappings differ. */
+    private static final List<String> TARGETS =
+            List.of("explicit", "dynamic", "coercible", "sparse", "coercible,sparse,mapped");
+
     private static OpenSearchServer openSearch;
     private static TestCluster cluster;
 
@@ -50,13 +55,23 @@ class OpenSearchDifferentialIT {
         RandomDocuments documents = new RandomDocuments(new RandomValues(SEED));
         for (String index : List.of("explicit", "dynamic")) {
             createIndex(index, 3, index.equals("explicit") ? RandomDocuments.EXPLICIT_MAPPING : "{}");
-            for (int operationCount : new int[] {1500, 600, 20, 300, 5}) {
-                sendBulk(index, documents.createBulk(operationCount, ID_COUNT));
-            }
-            // With min_doc_count 0, OpenSearch lists the "missing" key for its tombstones until a merge drops them.
-            // A live document without values makes both systems always list that key.
-            sendBulk(index, "{\"index\":{\"_id\":\"empty\"}}\n{\"uid\":" + ID_COUNT + "}\n");
+            documents.createBulks(ID_COUNT).forEach(bulk -> sendBulk(index, bulk));
         }
+        fillIndex("coercible", 7, "{}", DocumentShape.COERCIBLE, 0);
+        fillIndex("sparse", 7, "{}", DocumentShape.SPARSE, 10_000);
+        fillIndex(
+                "mapped",
+                4,
+                "{\"properties\":{\"count\":{\"type\":\"long\"},\"client.port\":{\"type\":\"long\"},\"time\":{\"type\":\"date\"},\"title\":{\"type\":\"keyword\"}}}",
+                DocumentShape.COERCIBLE,
+                20_000);
+    }
+
+    private static void fillIndex(String index, int shardCount, String mapping, DocumentShape shape, int firstUid) {
+        createIndex(index, shardCount, mapping);
+        new RandomDocuments(new RandomValues(SEED + firstUid), shape, firstUid)
+                .createBulks(ID_COUNT)
+                .forEach(bulk -> sendBulk(index, bulk));
     }
 
     @AfterAll
@@ -92,70 +107,22 @@ class OpenSearchDifferentialIT {
 
     @Test
     void matchesSameDocuments() {
-        compareRandomRequests(
-                queries -> "{\"query\":" + queries.createQuery(2) + ",\"size\":20,\"sort\":\"uid\",\"_source\":false"
-                        + queries.values().nextOption("aggs", "{\"checksum\":{\"sum\":{\"field\":\"uid\"}}}") + "}");
+        compareRandomRequests(RandomRequests::createFilterRequest);
     }
 
     @Test
     void computesSameAggregations() {
-        compareRandomRequests(
-                queries -> "{\"size\":0" + queries.values().nextOption("query", queries.createQuery(1)) + ",\"aggs\":"
-                        + new RandomAggregations(queries.values(), queries)
-                                .createAggregations(queries.values().nextInt(3), true)
-                        + "}");
+        compareRandomRequests(RandomRequests::createAggregationRequest);
     }
 
     @Test
     void computesSameCompositeBucketsAndBucketDetails() {
-        compareRandomRequests(REQUEST_COUNT / 3, queries -> {
-            RandomAggregations aggregations = new RandomAggregations(queries.values(), queries);
-            return "{\"size\":0" + queries.values().nextOption("query", queries.createQuery(1)) + ",\"aggs\":"
-                    + (queries.values().isOneIn(2)
-                            ? "{\"page\":" + aggregations.createComposite() + "}"
-                            : aggregations.createBucketDetails())
-                    + "}";
-        });
+        compareRandomRequests(REQUEST_COUNT / 3, RandomRequests::createBucketDetailsRequest);
     }
 
     @Test
     void sortsAndRendersSameHits() {
-        compareRandomRequests(queries -> {
-            RandomValues values = queries.values();
-            RandomQueries.Field field = values.isOneIn(3) ? queries.selectDateField() : queries.selectValueField();
-            // OpenSearch does not answer if documents without a date_nanos value sort lowest, and takes booleans only
-            // as numbers.
-            boolean isNanos = field.name().equals("precise");
-            String direction = isNanos
-                    ? "\"asc\""
-                    : values.selectOne("\"asc\"", "\"desc\"") + values.nextOption("missing", "\"_first\"", "\"_last\"");
-            String afterValue = field.name().equals("ok")
-                    ? values.selectOne("0", "1")
-                    : field.generator().get();
-            return "{\"sort\":[{\"" + field.name() + "\":{\"order\":" + direction
-                    + values.nextOption("mode", "\"min\"", "\"max\"") + "}},{\"uid\":\"desc\"}]"
-                    + (values.isOneIn(2)
-                            ? values.nextOption("from", "3", "200")
-                            : values.nextOption("search_after", "[" + afterValue + ",1000]"))
-                    + values.nextOption("size", "1", "50") + values.nextOption("track_total_hits", "true", "false", "5")
-                    + values.nextOption("query", queries.createQuery(1))
-                    + values.nextOption(
-                            "_source",
-                            "false",
-                            "\"client.ip\"",
-                            "[\"t*\",\"client\"]",
-                            "{\"excludes\":[\"*.port\",\"message\"]}")
-                    + values.nextOption(
-                            "docvalue_fields",
-                            "[\"" + queries.selectValueField().name() + "\"]",
-                            "[{\"field\":\"precise\",\"format\":\"epoch_millis\"}]")
-                    + values.nextOption(
-                            "fields",
-                            "[\"message\",\"title*\",\"uid\"]",
-                            "[\"c*\",\"ok\",\"ratio\",\"load\",\"ta*\",\"time\"]",
-                            "[{\"field\":\"time\",\"format\":\"strict_date_optional_time_nanos\"}]")
-                    + "}";
-        });
+        compareRandomRequests(RandomRequests::createSortRequest);
     }
 
     @Test
@@ -223,6 +190,99 @@ class OpenSearchDifferentialIT {
         return pages;
     }
 
+    @Test
+    void returnsEachDocumentOnceWithEveryTiebreaker() {
+        for (String target : TARGETS) {
+            List<Integer> expected = RandomRequests.readAllPages(openSearch.getClient(), target, "uid");
+            for (String tiebreaker : List.of("_doc", "_id")) {
+                // Ids are unique only within an index.
+                if (tiebreaker.equals("_doc") || !target.contains(",")) {
+                    assertThat(RandomRequests.readAllPages(cluster.getClient(), target, tiebreaker).stream()
+                                    .sorted()
+                                    .toList())
+                            .as("%s by %s", target, tiebreaker)
+                            .isEqualTo(expected.stream().sorted().toList());
+                }
+            }
+        }
+        assertNoDifferences(Stream.of("'_id'", "{'_id':'desc'}", "'ok','_id'", "'level',{'_id':'desc'}")
+                .map(keys -> compareResponses("explicit", ("{'size':200,'sort':[" + keys + "]}").replace('\'', '"'))));
+    }
+
+    /** Each field name is tried on indices that map it differently. */
+    @Test
+    void reportsFailuresForSameFields() {
+        SoftAssertions softly = new SoftAssertions();
+        for (String field : List.of("level", "level.keyword", "title", "client.ip", "count", "time", "absent")) {
+            for (String type : List.of("terms", "cardinality", "value_count", "max")) {
+                String body = "{\"size\":0,\"aggs\":{\"a\":{\"%s\":{\"field\":\"%s\"}}}}".formatted(type, field);
+                for (String allowsPartial : List.of("true", "false")) {
+                    Function<JsonClient, List<Object>> request = client -> {
+                        JsonResponse response = client.post(
+                                "/explicit,coercible,mapped/_search?allow_partial_search_results=" + allowsPartial,
+                                body);
+                        return List.of(
+                                response.isSuccessful(),
+                                response.getJson().at("/_shards/failed").asInt() > 0,
+                                response.getJson().at("/hits/total"));
+                    };
+                    softly.assertThat(request.apply(cluster.getClient()))
+                            .as("%s with allow_partial_search_results=%s", body, allowsPartial)
+                            .isEqualTo(request.apply(openSearch.getClient()));
+                }
+            }
+        }
+        softly.assertAll();
+    }
+
+    @Test
+    void findsSameDocumentsAmongManyFlattenedKeys() {
+        RandomValues values = new RandomValues(SEED);
+        createIndex("labeled", 2, "{\"properties\":{\"labels\":{\"type\":\"flat_object\"}}}");
+        sendBulk(
+                "labeled",
+                IntStream.range(0, 3 * ID_COUNT)
+                        .mapToObj(uid ->
+                                "{\"index\":{\"_id\":\"%d\"}}\n{\"uid\":%d,\"labels\":{\"key%d\":\"v%d\"},\"field%d\":1}\n"
+                                        .formatted(uid, uid, uid, uid % 2, uid / 100))
+                        .collect(Collectors.joining()));
+        assertNoDifferences(Stream.generate(() -> values.isOneIn(2)
+                        ? "{\"labels.key%d\":\"v0\"}".formatted(values.nextInt(3 * ID_COUNT))
+                        : "{\"field%d\":1}".formatted(values.nextInt(3 * ID_COUNT / 100)))
+                .limit(REQUEST_COUNT / 10)
+                .map(term -> compareResponses("labeled", "{\"sort\":\"uid\",\"query\":{\"term\":" + term + "}}")));
+    }
+
+    /** Each node has about as many values as it can hold exactly, so exact and approximate results are merged.  */
+    @Test
+    void repeatsPercentilesOfManyValues() {
+        RandomValues values = new RandomValues(SEED);
+        createIndex("latencies", 9, "{}");
+        sendBulk(
+                "latencies",
+                IntStream.range(0, 4 * ID_COUNT)
+                        .mapToObj(_ -> "{\"index\":{}}\n{\"uid\":%d}\n".formatted(values.nextInt(100_000)))
+                        .collect(Collectors.joining()));
+        for (int repetition = 0; repetition < REQUEST_COUNT / 10; repetition++) {
+            String body =
+                    "{\"size\":0,\"aggs\":{\"result\":{\"percentiles\":{\"field\":\"uid\"}}},\"query\":{\"range\":{\"uid\":{\"gte\":%d}}}}"
+                            .formatted(values.nextInt(50_000));
+            assertClosePercentiles("latencies", body, 1000);
+        }
+    }
+
+    private static void assertClosePercentiles(String index, String body, double tolerance) {
+        JsonNode expected =
+                openSearch.getClient().post("/" + index + "/_search", body).requireSuccess();
+        JsonNode actual =
+                cluster.getClient().post("/" + index + "/_search", body).requireSuccess();
+        assertThat(expected.findValue("values").properties())
+                .hasSize(7)
+                .allSatisfy(entry -> assertThat(actual.findValue(entry.getKey()).asDouble())
+                        .as(body)
+                        .isCloseTo(entry.getValue().asDouble(), within(tolerance)));
+    }
+
     /** Both systems interpolate, in different ways. {@code uid} is uniform, so a difference in value is one in rank. */
     @Test
     void computesPercentilesWithinOnePercent() {
@@ -233,14 +293,7 @@ class OpenSearchDifferentialIT {
             JsonNode expected =
                     openSearch.getClient().post("/explicit/_search", body).requireSuccess();
             if (expected.at("/hits/total/value").asInt() >= ID_COUNT / 4) {
-                JsonNode actual =
-                        cluster.getClient().post("/explicit/_search", body).requireSuccess();
-                assertThat(expected.findValue("values").properties())
-                        .hasSize(7)
-                        .allSatisfy(entry -> assertThat(
-                                        actual.findValue(entry.getKey()).asDouble())
-                                .as(body)
-                                .isCloseTo(entry.getValue().asDouble(), within(ID_COUNT / 100.0)));
+                assertClosePercentiles("explicit", body, ID_COUNT / 100.0);
                 comparedCount++;
             }
         }
@@ -270,11 +323,13 @@ class OpenSearchDifferentialIT {
     }
 
     private static void compareRandomRequests(int requestCount, Function<RandomQueries, String> generator) {
-        assertNoDifferences(Stream.of("explicit", "dynamic").flatMap(index -> {
+        assertNoDifferences(TARGETS.stream().flatMap(index -> {
             RandomQueries queries =
-                    new RandomQueries(new RandomValues(SEED + index.hashCode()), index.equals("dynamic"));
+                    new RandomQueries(new RandomValues(SEED + index.hashCode()), !index.equals("explicit"));
             return Stream.generate(() -> generator.apply(queries))
-                    .limit(requestCount)
+                    // In OpenSearch, the keys without documents of a nested terms aggregation depend on the shards.
+                    .map(body -> index.contains(",") ? body.replace(",\"min_doc_count\":0", "") : body)
+                    .limit(TARGETS.indexOf(index) < 2 ? requestCount : requestCount / 3)
                     .gather(Gatherers.mapConcurrent(4, body -> compareResponses(index, body)));
         }));
     }
@@ -295,10 +350,15 @@ class OpenSearchDifferentialIT {
         // With search_after, OpenSearch omits some documents that lack the sort field, unless it counts the hits.
         boolean addsTotal = body.contains("search_after") && body.contains(NO_TOTAL_OPTION);
         JsonResponse expected = openSearch.getClient().post(path, addsTotal ? body.replace(NO_TOTAL_OPTION, "") : body);
-        JsonResponse actual = cluster.getClient().post(path, body);
-        String difference = expected.isSuccessful() && actual.isSuccessful()
-                ? JsonComparison.findDifference("", selectResults(expected, addsTotal), selectResults(actual, false))
-                : "expected %.200s but was %.200s".formatted(expected.text(), actual.text());
+        String difference = cluster.getDataNodeNames().stream()
+                .map(name -> cluster.getClient(name).post(path, body))
+                .map(actual -> expected.isSuccessful() && actual.isSuccessful()
+                        ? JsonComparison.findDifference(
+                                "", selectResults(expected, addsTotal), selectResults(actual, false))
+                        : "expected %.200s but was %.200s".formatted(expected.text(), actual.text()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
         return difference == null ? null : index + " " + body + "\n    " + difference;
     }
 

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** A deliberate protocol bug: a replacement of one piece of source code in {@code replication} or {@code controller}. */
+/** A deliberate protocol bug: a replacement of one piece of source code in {@code replication}, {@code storage} or {@code controller}. */
 enum Mutation {
     APPLY_SUPERSEDED_DECISION("state/ControllerState", "change.baseSequence() < sequence", "false"),
     ANSWER_FROM_SUPERSEDED_PLAN("server/CommandQueue", "state.getChecksum() != plan.change().checksum()", "false"),
@@ -106,6 +106,11 @@ enum Mutation {
             "storage.detachCopy(shardId);",
             "storage.deleteCopy(shardId);",
             "DetachedCopyScenarioTest#unassignedFilesAreKeptForTheRetentionWindow"),
+    DELETE_REPLACED_HISTORY_AT_ONCE(
+            "../storage/CopyWriter",
+            "old.historyId() != historyId && old.maxSeqNo() >= 0",
+            "false",
+            "DetachedCopyScenarioTest#newHistoryKeepsTheFilesThatItReplaces"),
     DELETE_FILES_OF_UNAVAILABLE_SHARD(
             "CopyFilePolicy",
             "!metadata.hasStartedPrimary(shard) || startedCount < settings.getMinInSyncCopies()",
@@ -159,8 +164,8 @@ enum Mutation {
             "AssignmentScenarioTest#lateAcknowledgmentOfAReplacedCopyDoesNotAdmitItsSuccessor"),
     NO_RETENTION_FOR_RETIRING_COPY(
             "primary/ReplicationGroup",
-            "&& nowMillis - assigned.outOfSyncSinceMillis()",
-            "&& !assigned.retiring() && nowMillis - assigned.outOfSyncSinceMillis()",
+            "&& copy.getAbsenceTimer()",
+            "&& !assigned.retiring() && copy.getAbsenceTimer()",
             "AssignmentScenarioTest#copyReplaysAfterItsRetirementIsCancelled"),
     KEEP_SESSION_AFTER_FILE_COPY(
             "primary/PeerSession",
@@ -410,7 +415,9 @@ enum Mutation {
 
     /** Writes the mutated source file. The original text must occur exactly once, with any white space. */
     Path writeMutatedSource(Path outputDirectory) throws IOException {
-        String module = className.matches("(state|server|client|raft)/.*") ? "controller" : "replication";
+        String module = className.matches("(state|server|client|raft)/.*")
+                ? "controller"
+                : className.startsWith("../storage/") ? "storage" : "replication";
         Path sourceFile = Path.of("..", module, "src/main/java/io/seqstore", module, className + ".java");
         String regex = original.replace(" ", "")
                 .chars()

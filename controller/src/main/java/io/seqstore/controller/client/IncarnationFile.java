@@ -1,5 +1,6 @@
 package io.seqstore.controller.client;
 
+import static java.util.Objects.requireNonNull;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.storage.io.Disk;
@@ -46,6 +47,8 @@ public final class IncarnationFile {
                     file.write(0, ByteBuffer.wrap(FileFormat.CLUSTER_STATE.encodeContent(encoder)));
                     file.sync();
                 }
+                // The failed attempt may have renamed the file.
+                disk.syncDirectory(requireNonNull(path.toAbsolutePath().getParent()));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

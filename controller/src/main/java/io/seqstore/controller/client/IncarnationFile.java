@@ -1,6 +1,7 @@
 package io.seqstore.controller.client;
 
 import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.storage.io.Disk;

@@ -53,6 +53,7 @@ public final class ControllerCore {
     private final CommandQueue commandQueue;
     private final FailureDetector failureDetector;
     private final RebalanceScheduler rebalanceScheduler;
+    private final PlannerWarmup plannerWarmup;
     private final MetadataPublisher publisher = new MetadataPublisher();
     private final CompletableFuture<?> failure = new CompletableFuture<>();
     private volatile AppliedState state = AppliedState.INITIAL;
@@ -93,6 +94,7 @@ public final class ControllerCore {
                 StateApplier::replayLog);
         commandQueue =
                 new CommandQueue(nodeName, raft, loop, new Planner(options.placementRule()), ports::getWallClockMillis);
+        plannerWarmup = new PlannerWarmup(options.placementRule());
         failureDetector = new FailureDetector(nodeTimeout.toMillis());
         rebalanceScheduler = new RebalanceScheduler(
                 options.lowWatermarkPercent(), options.highWatermarkPercent(), options.rebalanceDelay());
@@ -253,6 +255,7 @@ public final class ControllerCore {
             loop.execute(() -> proposeCommands(commands));
         } else {
             rebalanceScheduler.recordFollowerRole(ports.getWallClockMillis());
+            plannerWarmup.warmUpIfGrown(state.state());
         }
     }
 

@@ -1,12 +1,12 @@
 package io.seqstore.controller.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class IncarnationFileTest {
@@ -41,7 +41,8 @@ class IncarnationFileTest {
 
         Random random = new Random(1);
         for (int attempt = 0; attempt < 20; attempt++) {
-            assertThat(new IncarnationFile(disk.copyAfterPowerLoss(random), directory).getIncarnation()).isEqualTo(4);
+            assertThat(new IncarnationFile(disk.copyAfterPowerLoss(random), directory).getIncarnation())
+                    .isEqualTo(4);
         }
     }
 }

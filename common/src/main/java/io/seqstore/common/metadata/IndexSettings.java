@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The validated settings of an index. Every key starts with {@code index.}. Immutable. */
 public final class IndexSettings {
+    public static final int MAX_REPLICA_COUNT = 15;
     public static final Setting<Integer> NUMBER_OF_SHARDS = Setting.ofInt("index.number_of_shards", 1, 1, 8192);
-    public static final Setting<Integer> NUMBER_OF_REPLICAS = Setting.ofInt("index.number_of_replicas", 2, 0, 15);
+    public static final Setting<Integer> NUMBER_OF_REPLICAS =
+            Setting.ofInt("index.number_of_replicas", 2, 0, MAX_REPLICA_COUNT);
     public static final Setting<Integer> MIN_IN_SYNC_COPIES = Setting.ofInt("index.min_in_sync_copies", 2, 1, 16);
     public static final Setting<Duration> RETENTION_PERIOD =
             new Setting<>("index.history.retention_period", "12h", IndexSettings::parseNonNegativeDuration);

@@ -30,7 +30,7 @@ public final class Catalog {
     private final Map<String, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
 
     /** Indices, with the metadata version in which they were resolved. */
-    public record ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices) {}
+    public record ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters) {}
 
     public Catalog(Settings settings, ControllerClient controller, Transport transport) {
         metadataAccess = new MetadataAccess(controller, transport);
@@ -61,8 +61,8 @@ public final class Catalog {
         CompletableFuture<ClusterMetadata> current = expression != null && local.findIndex(expression) != null
                 ? CompletableFuture.completedFuture(local)
                 : isQuorumRequired ? metadataAccess.fetchConfirmedMetadata() : metadataAccess.fetchReportMetadata();
-        return current.thenApply(metadata -> new ResolvedIndices(
-                metadata, new IndexResolver(metadata, options, isAllowed).resolveIndices(expression)));
+        return current.thenApply(
+                metadata -> new IndexResolver(metadata, options, isAllowed).resolveExpression(expression));
     }
 
     /** Returns the index that receives the writes to an index, alias or data stream, or null if the name is unused. */

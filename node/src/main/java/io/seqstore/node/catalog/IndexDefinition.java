@@ -8,7 +8,6 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
-import io.seqstore.common.settings.Quantities;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.JsonFields;
@@ -25,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * The settings, mappings and aliases in a create-index request or a template.
  *
  * @param mappings in increasing order of precedence
- * @param aliases the {@code is_write_index} flag, if any, by alias name
+ * @param aliases by name
  */
 public record IndexDefinition(
-        Map<String, String> settings, List<JsonNode> mappings, Map<String, Optional<Boolean>> aliases) {
+        Map<String, String> settings, List<JsonNode> mappings, Map<String, AliasOptions> aliases) {
     static final IndexDefinition EMPTY = new IndexDefinition(Map.of(), List.of(), Map.of());
 
     /** Rollover, restore and alias moves keep their state in these settings. */
@@ -53,20 +52,11 @@ public record IndexDefinition(
         Map<String, String> settings = new TreeMap<>();
         readSettings(getObject(fields, "settings"))
                 .forEach((key, value) -> value.ifPresent(text -> settings.put(key, text)));
-        Map<String, Optional<Boolean>> aliases = new TreeMap<>();
+        Map<String, AliasOptions> aliases = new TreeMap<>();
         getObject(fields, "aliases")
-                .forEachEntry(
-                        (name, options) -> aliases.put(name, readAliasOptions(new JsonFields("aliases", options))));
+                .forEachEntry((name, options) ->
+                        aliases.put(name, AliasOptions.readFrom(new JsonFields("aliases", options))));
         return new IndexDefinition(settings, List.of(getObject(fields, "mappings")), aliases);
-    }
-
-    /** Returns {@code is_write_index}, and refuses every other unread option, such as a filter or a routing. */
-    public static Optional<Boolean> readAliasOptions(JsonFields options) {
-        Optional<Boolean> isWriteIndex = options.getParsed(
-                "is_write_index", Optional.empty(), text -> Optional.of(Quantities.parseBoolean(text)));
-        options.getChoice("is_hidden", "false");
-        options.rejectUnreadKeys();
-        return isWriteIndex;
     }
 
     /** Flattens a client's settings to normalized keys. A JSON null, which resets a setting, gives an empty value. */
@@ -111,7 +101,7 @@ public record IndexDefinition(
     IndexDefinition withOverrides(IndexDefinition overrides) {
         Map<String, String> mergedSettings = new TreeMap<>(settings);
         mergedSettings.putAll(overrides.settings);
-        Map<String, Optional<Boolean>> mergedAliases = new TreeMap<>(aliases);
+        Map<String, AliasOptions> mergedAliases = new TreeMap<>(aliases);
         mergedAliases.putAll(overrides.aliases);
         return new IndexDefinition(
                 mergedSettings,
@@ -124,6 +114,7 @@ public record IndexDefinition(
     }
 
     void validate(ClusterMetadata metadata) {
+        UnsupportedSettings.rejectIndexSettings(settings);
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
         Mapping.compose(mappings);
     }

@@ -1,5 +1,6 @@
 package io.seqstore.node.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import java.util.ArrayList;
@@ -14,8 +15,19 @@ import org.jspecify.annotations.Nullable;
 public record IndexGroup(boolean isDataStream, List<Member> members) {
     public static final EntryType<IndexGroup> ENTRIES = new EntryType<>("index_group", IndexGroup.class);
 
-    /** @param isWriteIndex null if unspecified, in which case an alias's only member is its write index */
-    public record Member(String indexName, @Nullable Boolean isWriteIndex) {}
+    /**
+     * @param isWriteIndex null if unspecified, in which case an alias's only member is its write index
+     * @param filterJson the query that restricts reads through the alias, or null
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Member(
+            String indexName,
+            @Nullable Boolean isWriteIndex,
+            @Nullable String filterJson) {
+        public AliasOptions toOptions() {
+            return new AliasOptions(isWriteIndex, filterJson);
+        }
+    }
 
     public static boolean isDataStream(ClusterMetadata metadata, String name) {
         IndexGroup group = ENTRIES.findValue(metadata, name);

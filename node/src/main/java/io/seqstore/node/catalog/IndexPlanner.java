@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Builds one transaction that creates or deletes indices and keeps aliases and data streams consistent with them. */
 public final class IndexPlanner {
@@ -67,10 +66,7 @@ public final class IndexPlanner {
         IndexDefinition definition = match.definition().withOverrides(request);
         addIndex(
                 name, name.equals(providedName) ? definition : definition.withSetting(PROVIDED_NAME_KEY, providedName));
-        definition
-                .aliases()
-                .forEach((alias, isWriteIndex) ->
-                        addAlias(alias.replace("{index}", name), name, isWriteIndex.orElse(null)));
+        definition.aliases().forEach((alias, options) -> addAlias(alias.replace("{index}", name), name, options));
         return name;
     }
 
@@ -104,7 +100,7 @@ public final class IndexPlanner {
 
     void appendBackingIndex(String dataStreamName, String indexName) {
         List<IndexGroup.Member> members = getGroup(dataStreamName)
-                .withMember(new IndexGroup.Member(indexName, null))
+                .withMember(new IndexGroup.Member(indexName, null, null))
                 .members();
         editedGroups.put(dataStreamName, new IndexGroup(true, members));
     }
@@ -140,7 +136,7 @@ public final class IndexPlanner {
                 .toList();
     }
 
-    public void addAlias(String providedAlias, String indexName, @Nullable Boolean isWriteIndex) {
+    public void addAlias(String providedAlias, String indexName, AliasOptions options) {
         String alias = IndexNames.resolveDateMath(providedAlias);
         IndexNames.validateName(alias, true);
         if (alias.equals(indexName) || getGroup(alias).isDataStream()) {
@@ -153,7 +149,10 @@ public final class IndexPlanner {
         if (deletedIndexNames.contains(indexName)) {
             throw StoreException.ofIndexNotFound(indexName);
         }
-        editedGroups.put(alias, getGroup(alias).withMember(new IndexGroup.Member(indexName, isWriteIndex)));
+        editedGroups.put(
+                alias,
+                getGroup(alias)
+                        .withMember(new IndexGroup.Member(indexName, options.isWriteIndex(), options.filterJson())));
     }
 
     /** Returns whether the index had an alias that the name list {@code aliasPatterns} selects. */
@@ -176,10 +175,10 @@ public final class IndexPlanner {
         IndexGroup.Member previous = getGroup(alias).requireWriteMember(alias);
         if (previous.isWriteIndex() == null) {
             removeAliases(List.of(alias), previous.indexName());
-            addAlias(alias, successorName, null);
+            addAlias(alias, successorName, previous.toOptions());
         } else {
-            addAlias(alias, previous.indexName(), false);
-            addAlias(alias, successorName, true);
+            addAlias(alias, previous.indexName(), new AliasOptions(false, previous.filterJson()));
+            addAlias(alias, successorName, previous.toOptions());
             rolledOverAliases.add(alias);
         }
     }
@@ -257,7 +256,7 @@ public final class IndexPlanner {
         changes.add(new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), name, MetadataEntry.ABSENT));
         changes.add(new MetadataChange.CreateIndex(
                 name,
-                defaults.withOverrides(definition)
+                ReplicaExpansion.applyToNewIndex(defaults.withOverrides(definition), metadata)
                         .withSetting(LifecyclePolicy.START_DATE.key(), getLatestClockMillis())
                         .settings(),
                 Mapping.compose(definition.mappings()).toJson().toString()));

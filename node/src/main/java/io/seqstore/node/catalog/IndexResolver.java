@@ -5,7 +5,9 @@ import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -21,15 +23,34 @@ import org.jspecify.annotations.Nullable;
 public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Predicate<String> isAllowed) {
     /** Returns the indices in name order. A null or empty expression selects all. */
     public List<IndexMetadata> resolveIndices(@Nullable String expression) {
+        return resolveExpression(expression).indices();
+    }
+
+    /** As {@link #resolveIndices}, with the filters of the aliases through which they are reached. */
+    public Catalog.ResolvedIndices resolveExpression(@Nullable String expression) {
         Set<String> indexNames = new TreeSet<>();
+        Map<String, Set<String>> filtersByIndex = new HashMap<>();
         visitNames(
                 expression,
-                name -> indexNames.addAll(listIndexNames(name)),
-                name -> listIndexNames(name).forEach(indexNames::remove));
+                name -> listMembers(name).forEach(member -> {
+                    boolean isNew = indexNames.add(member.indexName());
+                    if (member.filterJson() == null) {
+                        filtersByIndex.remove(member.indexName());
+                    } else if (isNew || filtersByIndex.containsKey(member.indexName())) {
+                        filtersByIndex
+                                .computeIfAbsent(member.indexName(), _ -> new TreeSet<>())
+                                .add(member.filterJson());
+                    }
+                }),
+                name -> listIndexNames(name).forEach(indexName -> {
+                    indexNames.remove(indexName);
+                    filtersByIndex.remove(indexName);
+                }));
         if (indexNames.isEmpty() && !options.allowNoIndices()) {
             throw StoreException.ofIndexNotFound(String.valueOf(expression));
         }
-        return indexNames.stream().map(metadata::getIndex).toList();
+        return new Catalog.ResolvedIndices(
+                metadata, indexNames.stream().map(metadata::getIndex).toList(), new AliasFilters(filtersByIndex));
     }
 
     /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */
@@ -39,7 +60,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         return names;
     }
 
-    /** Resolves the name of an index, or of an alias or data stream that has exactly one index. */
+    /** Resolves the name of an index, or of an alias or data stream that has exactly one index and no filter. */
     public IndexMetadata resolveSingleIndex(String name) {
         IndexMetadata index = metadata.findIndex(name);
         List<String> indexNames = index != null ? List.of(name) : listIndexNames(name);
@@ -47,6 +68,9 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         if (indexNames.size() > 1) {
             throw StoreException.ofIllegalArgument(
                     "[" + name + "] has " + indexNames.size() + " indices, but this request needs exactly one");
+        }
+        if (index == null && listMembers(name).getFirst().filterJson() != null) {
+            resolveExpression(name).filters().requireNoFilter();
         }
         return RestoreBlock.requireRestored(index != null ? index : metadata.getIndex(indexNames.getFirst()));
     }
@@ -101,6 +125,11 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         names.removeIf(name ->
                 !listIndexNames(name).stream().map(IndexNames::getResourceName).allMatch(isAllowed));
         return names;
+    }
+
+    private List<IndexGroup.Member> listMembers(String name) {
+        IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
+        return group == null ? List.of(new IndexGroup.Member(name, null, null)) : group.members();
     }
 
     private List<String> listIndexNames(String name) {

@@ -42,6 +42,7 @@ public record LifecyclePolicy(
     public static JsonNode preparePolicy(ClusterMetadata metadata, String name, ObjectNode body) {
         JsonFields fields = new JsonFields("lifecycle", body);
         parse(fields.requireNode("policy"));
+        UnsupportedSettings.rejectPolicyActions(fields.requireNode("policy"));
         fields.rejectUnreadKeys();
         JsonNode previous = ENTRIES.findValue(metadata, name);
         return body.deepCopy()
@@ -69,11 +70,20 @@ public record LifecyclePolicy(
     }
 
     boolean isExpired(IndexMetadata index, long nowMillis) {
-        long rolloverMillis = index.settings().get(ROLLOVER_DATE);
-        long startMillis = Math.max(index.creationTimeMillis(), index.settings().get(START_DATE));
         return deleteAge != null
-                && (rollover == null || rolloverMillis >= 0)
-                && nowMillis - Math.max(rolloverMillis, startMillis) >= deleteAge.toMillis();
+                && !awaitsRollover(index)
+                && nowMillis - getAgeOriginMillis(index) >= deleteAge.toMillis();
+    }
+
+    boolean awaitsRollover(IndexMetadata index) {
+        return rollover != null && index.settings().get(ROLLOVER_DATE) < 0;
+    }
+
+    /** Returns the time from which {@code min_age} counts. */
+    static long getAgeOriginMillis(IndexMetadata index) {
+        return Math.max(
+                index.settings().get(ROLLOVER_DATE),
+                Math.max(index.creationTimeMillis(), index.settings().get(START_DATE)));
     }
 
     static LifecyclePolicy parse(JsonNode json) {

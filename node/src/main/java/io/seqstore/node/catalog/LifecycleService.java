@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies lifecycle policies periodically. The live node with the lowest name does the work; every step is a conditional
+ * Applies lifecycle policies and {@link ReplicaExpansion} periodically. The live node with the lowest name does the work; every step is a conditional
  * transaction, so two nodes that both consider themselves lowest do no harm.
  */
 public final class LifecycleService implements AutoCloseable {
@@ -64,7 +64,8 @@ public final class LifecycleService implements AutoCloseable {
             return;
         }
         for (IndexMetadata index : metadata.getIndices()) {
-            if (index.settings().getValues().containsKey(LifecyclePolicy.POLICY_NAME_KEY)
+            if ((index.settings().getValues().containsKey(LifecyclePolicy.POLICY_NAME_KEY)
+                            || index.settings().getValues().containsKey(ReplicaExpansion.SETTING_KEY))
                     && busyIndexIds.add(index.indexId())) {
                 stepExecutor.execute(() -> runStep(index.indexId()));
             }
@@ -76,6 +77,7 @@ public final class LifecycleService implements AutoCloseable {
         IndexMetadata index = metadata.findIndex(indexId);
         try {
             if (index != null) {
+                expandReplicas(metadata, index);
                 applyPolicy(metadata, index);
             }
         } catch (RuntimeException failure) {
@@ -85,6 +87,13 @@ public final class LifecycleService implements AutoCloseable {
                     StoreException.from(failure).getReason());
         } finally {
             busyIndexIds.remove(indexId);
+        }
+    }
+
+    private void expandReplicas(ClusterMetadata metadata, IndexMetadata index) {
+        if (!ReplicaExpansion.planChanges(index, metadata).isEmpty()) {
+            catalog.getMetadataAccess()
+                    .commitChanges(latest -> ReplicaExpansion.planChanges(latest.getIndex(index.indexId()), latest));
         }
     }
 
@@ -127,7 +136,7 @@ public final class LifecycleService implements AutoCloseable {
     }
 
     /** Returns the data stream or rollover alias whose write index is {@code index}. */
-    private static @Nullable String findWrittenGroup(ClusterMetadata metadata, IndexMetadata index) {
+    static @Nullable String findWrittenGroup(ClusterMetadata metadata, IndexMetadata index) {
         String name = index.name().startsWith(IndexNames.BACKING_INDEX_PREFIX)
                 ? IndexNames.getResourceName(index.name())
                 : index.settings().getValues().getOrDefault(ROLLOVER_ALIAS_KEY, "");

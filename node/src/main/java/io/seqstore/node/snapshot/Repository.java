@@ -1,13 +1,20 @@
 package io.seqstore.node.snapshot;
 
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.seqstore.common.FileLookups;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.storage.io.DirectoryLock;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LocalDisk;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -30,6 +37,9 @@ public final class Repository {
     private static final Pattern VALID_NAME = Pattern.compile("[a-z0-9][a-z0-9_.+-]{0,199}");
     private static final String SNAPSHOT_SUFFIX = ".snapshot";
     private static final Disk DISK = new LocalDisk();
+
+    /** All listings of a process together hold one description. */
+    private static final Object LISTING_LOCK = new Object();
 
     private final Path directory;
 
@@ -68,8 +78,10 @@ public final class Repository {
         for (String name : listSnapshotNames()) {
             try {
                 if (nameFilter.test(name)) {
-                    Snapshot snapshot = readSnapshotFile(name);
-                    consumer.accept(isInProgress(snapshot) ? checkCoordinator(snapshot) : snapshot);
+                    synchronized (LISTING_LOCK) {
+                        Snapshot snapshot = readSnapshotFile(name);
+                        consumer.accept(isInProgress(snapshot) ? checkCoordinator(snapshot) : snapshot);
+                    }
                 }
             } catch (NoSuchFileException deleted) {
                 LOGGER.debug("snapshot [{}] was deleted during a listing", name);
@@ -173,13 +185,25 @@ public final class Repository {
     }
 
     private Snapshot readSnapshotFile(String name) throws IOException {
-        return Json.MAPPER.readValue(
-                FileFormat.SNAPSHOT.readFile(DISK, resolveSnapshot(name)).readByteArray(), Snapshot.class);
+        WireReader reader = FileFormat.SNAPSHOT.readFile(DISK, resolveSnapshot(name));
+        byte[] uncompressedJson = reader.readByteArray();
+        try (InputStream json = reader.hasRemaining()
+                ? new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(reader.readByteArray()))
+                : new ByteArrayInputStream(uncompressedJson)) {
+            return Json.MAPPER.readValue(json, Snapshot.class);
+        }
     }
 
+    /** The JSON repeats the mapping of every index, so it exists only in compressed form. Version 1 had it in the first field. */
     void writeSnapshot(Snapshot snapshot) throws IOException {
-        byte[] json = Json.MAPPER.writeValueAsBytes(snapshot);
-        FileFormat.SNAPSHOT.writeFile(DISK, resolveSnapshot(snapshot.name()), writer -> writer.writeByteArray(json));
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream json = new ZstdOutputStreamNoFinalizer(compressed)) {
+            Json.MAPPER.writeValue(json, snapshot);
+        }
+        FileFormat.SNAPSHOT.writeFile(
+                DISK,
+                resolveSnapshot(snapshot.name()),
+                writer -> writer.writeByteArray(new byte[0]).writeByteArray(compressed.toByteArray()));
     }
 
     /** Returns whether this node sees every file of {@code shard} at its full size.  */

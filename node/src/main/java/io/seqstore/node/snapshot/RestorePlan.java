@@ -106,7 +106,7 @@ public record RestorePlan(
     private void addGroup(IndexPlanner planner, String name, IndexGroup group) {
         List<IndexGroup.Member> members = new ArrayList<>(selectMembers(group));
         if (!group.isDataStream() && includeAliases) {
-            members.forEach(member -> planner.addAlias(name, member.indexName(), member.isWriteIndex()));
+            members.forEach(member -> planner.addAlias(name, member.indexName(), member.toOptions()));
         } else if (group.isDataStream() && !members.isEmpty()) {
             IndexGroup existing = IndexGroup.ENTRIES.findValue(planner.getMetadata(), name);
             if (existing != null) {

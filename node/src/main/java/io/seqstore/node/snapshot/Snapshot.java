@@ -2,6 +2,8 @@ package io.seqstore.node.snapshot;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Operation;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.settings.Setting;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.util.Collection;
@@ -47,6 +49,16 @@ public record Snapshot(
     /** {@code shards} is in shard order, and empty unless the snapshot succeeded. */
     public record Index(
             String name, long indexId, Map<String, String> settings, String mappingJson, List<Shard> shards) {
+        /** Most indices share their mapping. */
+        public Index {
+            mappingJson = mappingJson.intern();
+        }
+
+        public int parseShardCount() {
+            Setting<Integer> setting = IndexSettings.NUMBER_OF_SHARDS;
+            return setting.parseValue(settings.getOrDefault(setting.key(), setting.defaultValue()));
+        }
+
         Index withContent(List<Shard> newShards, FieldCatalog fields) {
             String json = fields.getMapping()
                     .toRestorableJson(fields.getDynamicFields().listVariants())

@@ -73,7 +73,7 @@ class IndexResolverTest {
         IndexGroup group = new IndexGroup(
                 isDataStream,
                 Arrays.stream(indexNames)
-                        .map(indexName -> new IndexGroup.Member(indexName, null))
+                        .map(indexName -> new IndexGroup.Member(indexName, null, null))
                         .toList());
         return new MetadataEntry(
                 new EntryKey(IndexGroup.ENTRIES.getKind(), name),

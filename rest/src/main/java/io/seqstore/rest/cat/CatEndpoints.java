@@ -22,6 +22,7 @@ import io.seqstore.rest.cat.CatTable.Bytes;
 import io.seqstore.rest.cluster.HealthEndpoint;
 import io.seqstore.rest.cluster.NodeStatistics;
 import io.seqstore.rest.cluster.StatisticsEndpoints;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -105,6 +106,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     private static final CatTable<AliasRow> ALIASES = new CatTable<AliasRow>()
             .addColumn("alias,a", AliasRow::alias)
             .addColumn("index,i,idx", row -> row.member.indexName())
+            .addOptionalColumn("filter,f", row -> row.member.filterJson() == null ? "-" : "*")
             .addColumn("is_write_index,w", row -> Objects.toString(row.member.isWriteIndex(), "-"));
 
     private record AliasRow(String alias, IndexGroup.Member member) {}
@@ -150,10 +152,11 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
         addTableRoute(router, Privilege.AUTHENTICATED, "/_cat/health").handleBlocking(this::renderHealth);
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/nodes")
                 .acceptParameters("full_id")
-                .handleBlocking(request -> NODES.renderRows(request, fetchNodeRows(member -> true)));
+                .handleBlocking(request -> NODES.renderRows(request, fetchNodeRows(request, member -> true)));
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/allocation")
                 .handleBlocking(request -> ALLOCATION.renderRows(
-                        request, fetchNodeRows(member -> member.descriptor().hasDataRole())));
+                        request,
+                        fetchNodeRows(request, member -> member.descriptor().hasDataRole())));
         addTableRoute(router, Privilege.READ, "/_cat/count", "/_cat/count/{index}")
                 .handleBlocking(this::renderCount);
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/templates", "/_cat/templates/{name}")
@@ -180,6 +183,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
 
     private CopyTables fetchCopyTables(RestRequest request) {
         Catalog.ResolvedIndices resolved = IndexParameters.resolveAllIndices(catalog, request);
+        IndexParameters.reserveCopyReports(request, resolved.indices());
         return new CopyTables(
                 resolved.metadata(),
                 resolved.indices(),
@@ -219,11 +223,11 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     }
 
     private SearchRequest createCountRequest(RestRequest request) {
-        List<IndexMetadata> indices =
-                IndexParameters.resolveIndices(catalog, request).indices();
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        List<IndexMetadata> indices = resolved.indices();
         indices.forEach(RestoreBlock::requireRestored);
         ObjectNode body = Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", true);
-        return new SearchRequest(indices, body, null, List.of(), false, null);
+        return new SearchRequest(indices, resolved.filters().applyFilters(body, indices), null, List.of(), false, null);
     }
 
     private RestResponse renderCount(RestRequest request) throws IOException, InterruptedException {
@@ -247,10 +251,11 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                         .toList());
     }
 
-    private List<NodeRow> fetchNodeRows(Predicate<NodeMetadata> isSelected) throws IOException {
+    private List<NodeRow> fetchNodeRows(RestRequest request, Predicate<NodeMetadata> isSelected) throws IOException {
         List<NodeMetadata> members = catalog.getMetadataAccess().fetchReportMetadata().join().getNodes().stream()
                 .filter(isSelected.and(NodeMetadata::isReachable))
                 .toList();
+        LargeResponses.reserveMemory(request, NodeStatistics.REPORT_BYTES * members.size());
         Map<String, ObjectNode> statistics = nodeStatistics.fetchStatistics(members);
         String leaderName = node.getController().getLeaderName();
         return members.stream()
@@ -277,6 +282,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                 .getValues(catalog.getMetadataAccess().fetchReportMetadata().join())
                 .forEach((name, group) -> {
                     if (!group.isDataStream() && Wildcards.isSelected(patterns, name)) {
+                        LargeResponses.reserveElements(request, group.members().size());
                         group.members().forEach(member -> rows.add(new AliasRow(name, member)));
                     }
                 });

@@ -2,12 +2,10 @@ package io.seqstore.rest.cat;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.settings.Quantities;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import java.time.Duration;
@@ -21,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a {@code _cat} endpoint over rows of type {@code R}, rendered as aligned text or JSON. */
@@ -51,30 +51,41 @@ final class CatTable<R> {
 
     RestResponse renderRows(RestRequest request, List<R> rows) {
         if (request.getBooleanParameter("help", false)) {
-            return renderText(columns.stream()
-                    .map(column -> List.of(String.join(" | ", column.names)))
-                    .toList());
+            return LargeResponses.generateText(
+                    request, () -> columns.stream().map(column -> String.join(" | ", column.names)));
         }
         Map<String, Column<R>> selected = selectColumns(request.getListParameter("h"));
-        ArrayNode objects = Json.MAPPER.createArrayNode();
-        for (R row : sortRows(rows, request.getListParameter("s"))) {
-            ObjectNode object = objects.addObject();
-            selected.forEach((header, column) -> object.put(header, formatCell(request, readCell(column, row))));
-        }
+        List<R> sortedRows = sortRows(rows, request.getListParameter("s"));
         boolean acceptsJson = requireNonNullElse(request.getHeader("Accept"), "")
                 .split(",", 2)[0]
                 .contains("json");
         if (request.getChoiceParameter("format", acceptsJson ? "json" : "text", "json", "text", "txt")
                 .equals("json")) {
-            return RestResponse.ofJson(objects);
+            return LargeResponses.generateJson(request, generator -> {
+                generator.writeStartArray();
+                for (R row : sortedRows) {
+                    generator.writeStartObject();
+                    for (Map.Entry<String, Column<R>> column : selected.entrySet()) {
+                        generator.writeStringField(
+                                column.getKey(), formatCell(request, readCell(column.getValue(), row)));
+                    }
+                    generator.writeEndObject();
+                }
+                generator.writeEndArray();
+            });
         }
-        List<List<String>> lines = new ArrayList<>();
-        if (request.getBooleanParameter("v", false)) {
-            lines.add(List.copyOf(selected.keySet()));
-        }
-        objects.forEach(object ->
-                lines.add(object.valueStream().map(cell -> cell.asText("")).toList()));
-        return renderText(lines);
+        List<List<String>> headerLines =
+                request.getBooleanParameter("v", false) ? List.of(List.copyOf(selected.keySet())) : List.of();
+        return renderText(
+                request,
+                selected.size(),
+                () -> Stream.concat(
+                        headerLines.stream(),
+                        sortedRows.stream()
+                                .map(row -> selected.values().stream()
+                                        .map(column ->
+                                                requireNonNullElse(formatCell(request, readCell(column, row)), ""))
+                                        .toList())));
     }
 
     private Map<String, Column<R>> selectColumns(List<String> headers) {
@@ -160,20 +171,25 @@ final class CatTable<R> {
                 + unit;
     }
 
-    private static RestResponse renderText(List<List<String>> lines) {
-        int[] widths = new int[lines.isEmpty() ? 0 : lines.getFirst().size()];
-        lines.forEach(cells ->
-                Arrays.setAll(widths, i -> Math.max(widths[i], cells.get(i).length())));
-        StringBuilder text = new StringBuilder();
-        for (List<String> cells : lines) {
-            for (int i = 0; i < widths.length; i++) {
-                text.append(cells.get(i))
-                        .append(
-                                i == widths.length - 1
-                                        ? "\n"
-                                        : " ".repeat(widths[i] - cells.get(i).length() + 1));
-            }
-        }
-        return RestResponse.ofText(200, text.toString());
+    /** The cells are formatted again for each pass, so that they are never all in memory. */
+    private static RestResponse renderText(RestRequest request, int columnCount, Supplier<Stream<List<String>>> lines) {
+        int[] widths = new int[columnCount];
+        lines.get()
+                .forEach(cells -> Arrays.setAll(
+                        widths, i -> Math.max(widths[i], cells.get(i).length())));
+        return LargeResponses.generateText(
+                request,
+                () -> lines.get().map(cells -> {
+                    StringBuilder line = new StringBuilder();
+                    for (int i = 0; i < columnCount; i++) {
+                        line.append(cells.get(i))
+                                .repeat(
+                                        ' ',
+                                        i == columnCount - 1
+                                                ? 0
+                                                : widths[i] - cells.get(i).length() + 1);
+                    }
+                    return line.toString();
+                }));
     }
 }

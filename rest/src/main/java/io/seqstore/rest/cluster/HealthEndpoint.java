@@ -14,6 +14,7 @@ import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -72,14 +73,23 @@ public record HealthEndpoint(
         if (indices == null) {
             response.put("status", "red");
         } else if (!level.equals("cluster")) {
+            LargeResponses.reserveElements(request, indices.size());
+            ClusterMetadata reported = metadata;
             ObjectNode descriptions = response.putObject("indices");
             for (IndexMetadata index : indices) {
                 if (request.isIndexAllowed(IndexNames.getResourceName(index.name()))) {
-                    descriptions.set(index.name(), renderIndex(metadata, index, hasQuorum, level.equals("shards")));
+                    descriptions.set(
+                            index.name(),
+                            LargeResponses.deferNode(
+                                    () -> renderIndex(reported, index, hasQuorum, level.equals("shards"))));
                 }
             }
         }
-        return RestResponse.ofJson(timedOut ? 408 : 200, response);
+        // The summary needs no memory from the budget, so that it is answered under overload.
+        int status = timedOut ? 408 : 200;
+        return level.equals("cluster")
+                ? RestResponse.ofJson(status, response)
+                : LargeResponses.ofJson(request, status, response);
     }
 
     /** Returns null if a named index does not exist. */

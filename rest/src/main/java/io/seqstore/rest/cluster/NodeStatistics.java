@@ -28,6 +28,9 @@ import java.util.concurrent.TimeUnit;
 public final class NodeStatistics {
     static final List<String> SECTIONS = List.of("indices", "process", "jvm", "os", "fs", "http");
 
+    /** The statistics of one node, as text and as a tree. */
+    public static final long REPORT_BYTES = 12_000;
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private final Node node;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -15,6 +16,7 @@ import io.seqstore.node.admin.CopyCounts;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -30,6 +32,8 @@ import java.util.stream.Stream;
 
 /** Node information, node statistics and index statistics. A node's name is also its id. */
 public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nodeStatistics) {
+
+    private static final long NODE_INFO_BYTES = 2048;
 
     public void register(Router router) {
         router.addRoute(
@@ -65,6 +69,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
     private RestResponse getNodeInfo(RestRequest request) {
 
         List<NodeMetadata> nodes = selectNodes(request);
+        LargeResponses.reserveMemory(request, NODE_INFO_BYTES * nodes.size());
         Map<String, ObjectNode> details = new HashMap<>();
         for (NodeMetadata member : nodes) {
             ObjectNode info = Json.MAPPER
@@ -83,6 +88,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
     private RestResponse getNodeStatistics(RestRequest request) throws IOException {
         List<String> omittedSections = listOmittedSections(request, NodeStatistics.SECTIONS);
         List<NodeMetadata> nodes = selectNodes(request);
+        LargeResponses.reserveMemory(request, NodeStatistics.REPORT_BYTES * nodes.size());
         return renderNodes(nodes, nodeStatistics.fetchStatistics(nodes), omittedSections);
     }
 
@@ -164,11 +170,13 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
         List<String> omittedSections =
                 listOmittedSections(request, List.of("docs", "shard_stats", "store", "indexing", "merges"));
         Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        IndexParameters.reserveCopyReports(request, resolved.indices());
         List<CopyStatistics> copies =
                 node.getAdminService().getCopyStatistics(resolved.indices()).join();
         int totalCopyCount = CopyCounts.countCopies(resolved.indices());
-        ObjectNode response =
-                Json.MAPPER.createObjectNode().putPOJO("_shards", new CopyCounts(totalCopyCount, copies.size(), 0));
+        ObjectNode response = Json.MAPPER
+                .createObjectNode()
+                .putPOJO("_shards", new CopyCounts(totalCopyCount, copies.size(), countSilentCopies(resolved, copies)));
         addTotals(response.putObject("_all"), copies, omittedSections);
         if (level.equals("cluster")) {
             return RestResponse.ofJson(response);
@@ -178,16 +186,36 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
         ObjectNode descriptions = response.putObject("indices");
         for (IndexMetadata index : resolved.indices()) {
             List<CopyStatistics> indexCopies = copiesByIndexId.getOrDefault(index.indexId(), List.of());
-            ObjectNode description = descriptions.putObject(index.name()).put("uuid", Long.toString(index.indexId()));
-            addTotals(description, indexCopies, omittedSections);
-            if (level.equals("shards")) {
-                ObjectNode shards = description.putObject("shards");
-                indexCopies.forEach(copy -> shards.withArrayProperty(
-                                Integer.toString(copy.status().shardId().shardNumber()))
-                        .add(renderCopy(copy).remove(omittedSections)));
-            }
+            descriptions.set(
+                    index.name(),
+                    LargeResponses.deferNode(
+                            () -> renderIndex(index, indexCopies, level.equals("shards"), omittedSections)));
         }
-        return RestResponse.ofJson(response);
+        return LargeResponses.ofJson(request, 200, response);
+    }
+
+    /** Counts the started copies that did not report, and so are missing from the sums. */
+    private static int countSilentCopies(Catalog.ResolvedIndices resolved, List<CopyStatistics> copies) {
+        ClusterMetadata metadata = resolved.metadata();
+        long reportedCount = copies.stream()
+                .filter(copy ->
+                        metadata.isCopyStarted(metadata.getShard(copy.status().shardId()), copy.nodeName()))
+                .count();
+        return (int) Math.max(
+                0, ClusterHealth.ofIndices(metadata, resolved.indices()).activeShards() - reportedCount);
+    }
+
+    private static ObjectNode renderIndex(
+            IndexMetadata index, List<CopyStatistics> copies, boolean includesShards, List<String> omittedSections) {
+        ObjectNode description = Json.MAPPER.createObjectNode().put("uuid", Long.toString(index.indexId()));
+        addTotals(description, copies, omittedSections);
+        if (includesShards) {
+            ObjectNode shards = description.putObject("shards");
+            copies.forEach(copy -> shards.withArrayProperty(
+                            Integer.toString(copy.status().shardId().shardNumber()))
+                    .add(LargeResponses.deferNode(() -> renderCopy(copy).remove(omittedSections))));
+        }
+        return description;
     }
 
     private static void addTotals(ObjectNode target, List<CopyStatistics> copies, List<String> omittedSections) {

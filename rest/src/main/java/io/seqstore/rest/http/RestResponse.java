@@ -33,6 +33,7 @@ public record RestResponse(
         boolean isFiltered,
         @Nullable CompressedBody remainder) {
     public static final String JSON_TYPE = "application/json";
+    static final String TEXT_TYPE = "text/plain; charset=UTF-8";
 
     private static final int MAX_UNCHARGED_BYTES = 16 * 1024;
     private static final Logger LOGGER = LoggerFactory.getLogger(RestResponse.class);
@@ -66,7 +67,7 @@ public record RestResponse(
     }
 
     public static RestResponse ofText(int status, String text) {
-        return ofBytes(status, "text/plain; charset=UTF-8", text.getBytes(UTF_8));
+        return ofBytes(status, TEXT_TYPE, text.getBytes(UTF_8));
     }
 
     public static RestResponse ofBytes(int status, String contentType, byte[] body) {

@@ -8,12 +8,13 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.AliasOptions;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -21,7 +22,9 @@ import io.seqstore.rest.http.Router;
 import io.seqstore.search.query.JsonFields;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and changes aliases, and serves {@code _resolve/index}. */
 public record AliasEndpoints(Catalog catalog) {
@@ -49,34 +52,24 @@ public record AliasEndpoints(Catalog catalog) {
                 .handleBlocking(this::resolveNames);
     }
 
-    static ObjectNode renderAliases(ClusterMetadata metadata, String indexName, List<String> patterns) {
-        ObjectNode aliases = Json.MAPPER.createObjectNode();
-        IndexGroup.ENTRIES.getValues(metadata).forEach((name, group) -> {
-            IndexGroup.Member member = group.isDataStream() ? null : group.findMember(indexName);
-            if (member != null && Wildcards.isSelected(patterns, name)) {
-                ObjectNode options = aliases.putObject(name);
-                if (member.isWriteIndex() != null) {
-                    options.put("is_write_index", member.isWriteIndex());
-                }
-            }
-        });
-        return aliases;
-    }
-
     private RestResponse getAliases(RestRequest request) {
         Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
         String names = request.getParameter("name", "*");
         ObjectNode response = Json.MAPPER.createObjectNode();
+        IndexAliases aliases = new IndexAliases(resolved.metadata(), List.of(names.split(",")), request);
         for (IndexMetadata index : resolved.indices()) {
-            ObjectNode aliases = renderAliases(resolved.metadata(), index.name(), List.of(names.split(",")));
-            if (!aliases.isEmpty() || request.getParameter("name") == null) {
-                response.putObject(index.name()).set("aliases", aliases);
+            if (request.getParameter("name") == null
+                    || !aliases.listNames(index.name()).isEmpty()) {
+                response.set(
+                        index.name(),
+                        LargeResponses.deferNode(() ->
+                                Json.MAPPER.createObjectNode().set("aliases", aliases.renderAliases(index.name()))));
             }
         }
         if (response.isEmpty() && !Wildcards.isPattern(names) && !names.equals("_all")) {
             throw createMissingAliasError(names);
         }
-        return RestResponse.ofJson(response);
+        return LargeResponses.ofJson(request, 200, response);
     }
 
     private RestResponse changeAlias(RestRequest request) {
@@ -130,10 +123,10 @@ public record AliasEndpoints(Catalog catalog) {
         }
         List<String> aliases = requireNames(fields, "alias", "aliases");
         if (type.equals("add")) {
-            Boolean isWriteIndex = IndexDefinition.readAliasOptions(fields).orElse(null);
+            AliasOptions options = AliasOptions.readFrom(fields);
             for (String alias : aliases) {
                 IndexResolver.checkAuthorization(request::isIndexAllowed, alias);
-                indices.forEach(index -> planner.addAlias(alias, index.name(), isWriteIndex));
+                indices.forEach(index -> planner.addAlias(alias, index.name(), options));
             }
             return true;
         }
@@ -174,25 +167,29 @@ public record AliasEndpoints(Catalog catalog) {
         ArrayNode indices = response.putArray("indices");
         ArrayNode aliases = response.putArray("aliases");
         ArrayNode dataStreams = response.putArray("data_streams");
-        for (String name :
-                IndexParameters.createResolver(metadata, request).resolveNames(request.getParameter("index"))) {
+        IndexAliases indexAliases = new IndexAliases(metadata, List.of("*"), request);
+        Set<String> names =
+                IndexParameters.createResolver(metadata, request).resolveNames(request.getParameter("index"));
+        LargeResponses.reserveElements(request, names.size());
+        for (String name : names) {
             IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
-            if (group == null) {
-                ObjectNode index = indices.addObject().put("name", name).putPOJO("attributes", List.of("open"));
-                renderAliases(metadata, name, List.of("*"))
-                        .fieldNames()
-                        .forEachRemaining(
-                                alias -> index.withArrayProperty("aliases").add(alias));
-            } else if (group.isDataStream()) {
-                dataStreams
-                        .addObject()
-                        .put("name", name)
-                        .putPOJO("backing_indices", group.listIndexNames())
-                        .put("timestamp_field", "@timestamp");
-            } else {
-                aliases.addObject().put("name", name).putPOJO("indices", group.listIndexNames());
-            }
+            ArrayNode section = group == null ? indices : group.isDataStream() ? dataStreams : aliases;
+            section.add(LargeResponses.deferNode(() -> renderName(name, group, indexAliases)));
         }
-        return RestResponse.ofJson(response);
+        return LargeResponses.ofJson(request, 200, response);
+    }
+
+    private static ObjectNode renderName(String name, @Nullable IndexGroup group, IndexAliases indexAliases) {
+        ObjectNode description = Json.MAPPER.createObjectNode().put("name", name);
+        if (group == null) {
+            description.putPOJO("attributes", List.of("open"));
+            indexAliases
+                    .listNames(name)
+                    .forEach(alias -> description.withArrayProperty("aliases").add(alias));
+            return description;
+        }
+        return group.isDataStream()
+                ? description.putPOJO("backing_indices", group.listIndexNames()).put("timestamp_field", "@timestamp")
+                : description.putPOJO("indices", group.listIndexNames());
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterHealth;
@@ -15,9 +16,12 @@ import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.LifecycleStep;
 import io.seqstore.node.catalog.RolloverConditions;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.Templates;
+import io.seqstore.node.catalog.UnsupportedSettings;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -26,8 +30,9 @@ import io.seqstore.search.query.JsonFields;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Data streams, and the rollover of data streams and aliases. */
+/** Data streams, the rollover of data streams and aliases, and the lifecycle state of indices. */
 public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverService) {
     public void register(Router router) {
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/_data_stream", "/_data_stream/{name}")
@@ -44,6 +49,47 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
         router.addRoute(Privilege.ADMIN, "POST", "/{index}/_rollover", "/{index}/_rollover/{new_index}")
                 .acceptParameters("dry_run", "timeout", "master_timeout", IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::rollOverIndex);
+        router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", "/{index}/_ilm/explain")
+                .acceptParameters("only_managed", "only_errors", "master_timeout")
+                .handleBlocking(this::explainLifecycle);
+    }
+
+    private RestResponse explainLifecycle(RestRequest request) {
+        boolean onlyErrors = request.getBooleanParameter("only_errors", false);
+        boolean onlyManaged = request.getBooleanParameter("only_managed", false) || onlyErrors;
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        long nowMillis = FaultPoints.getWallClockMillis();
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        ObjectNode indices = response.putObject("indices");
+        for (IndexMetadata index : resolved.indices()) {
+            LifecycleStep step = LifecycleStep.findStep(resolved.metadata(), index, nowMillis);
+            if (step == null ? !onlyManaged : !onlyErrors || step.problem() != null) {
+                indices.set(index.name(), LargeResponses.deferNode(() -> renderStep(index, step, nowMillis)));
+            }
+        }
+        return LargeResponses.ofJson(request, 200, response);
+    }
+
+    private static ObjectNode renderStep(IndexMetadata index, @Nullable LifecycleStep step, long nowMillis) {
+        ObjectNode description =
+                Json.MAPPER.createObjectNode().put("index", index.name()).put("managed", step != null);
+        if (step != null) {
+            description
+                    .put("policy", step.policyName())
+                    .put("index_creation_date_millis", index.creationTimeMillis())
+                    .put("lifecycle_date_millis", step.originMillis())
+                    .put("age", Math.max(0, nowMillis - step.originMillis()) / 1000 + "s")
+                    .put("phase", step.phase())
+                    .put("action", step.action())
+                    .put("step", step.name());
+            if (step.problem() != null) {
+                description
+                        .putObject("step_info")
+                        .put("type", "illegal_argument_exception")
+                        .put("reason", step.problem());
+            }
+        }
+        return description;
     }
 
     private RestResponse createDataStream(RestRequest request) {
@@ -74,6 +120,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                     requireNonNull(IndexGroup.ENTRIES.findValue(metadata, name)).listIndexNames().stream()
                             .map(metadata::getIndex)
                             .toList();
+            LargeResponses.reserveElements(request, 8 + 2L * indices.size());
             ObjectNode dataStream = dataStreams
                     .addObject()
                     .put("name", name)
@@ -101,7 +148,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                     .put("index_name", index.name())
                     .put("index_uuid", Long.toString(index.indexId())));
         }
-        return RestResponse.ofJson(response);
+        return LargeResponses.ofJson(request, 200, response);
     }
 
     private static List<String> selectDataStreams(ClusterMetadata metadata, RestRequest request) {
@@ -128,6 +175,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 request.getBooleanParameter(IndexParameters.ACCEPT_DATA_LOSS, false),
                 IndexParameters.getTimeout(request));
         body.rejectUnreadKeys();
+        UnsupportedSettings.rejectIndexSettings(rollover.definition().settings());
         RolloverService.Result result = rolloverService.rollOverIndex(rollover, request::isIndexAllowed);
         return RestResponse.ofJson(Json.MAPPER
                 .createObjectNode()

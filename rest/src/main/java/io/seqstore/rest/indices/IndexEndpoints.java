@@ -16,6 +16,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.rest.http.LargeResponses;
@@ -104,6 +105,7 @@ public final class IndexEndpoints {
                 .aliases()
                 .keySet()
                 .forEach(alias -> IndexResolver.checkAuthorization(request::isIndexAllowed, alias));
+        UnsupportedSettings.rejectIndexSettings(definition.settings());
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
         // Date math can give another name each time that it is resolved.
@@ -132,13 +134,14 @@ public final class IndexEndpoints {
         Map<String, FieldCatalog> fieldCatalogs =
                 sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
         MappingRenderer renderer = MappingRenderer.ofWholeMapping();
+        IndexAliases aliases =
+                new IndexAliases(resolved.metadata(), sections.contains("aliases") ? List.of("*") : List.of(), request);
         return LargeResponses.generateJson(request, generator -> {
             generator.writeStartObject();
             for (IndexMetadata index : resolved.indices()) {
                 generator.writeObjectFieldStart(index.name());
                 if (sections.contains("aliases")) {
-                    generator.writeObjectField(
-                            "aliases", AliasEndpoints.renderAliases(resolved.metadata(), index.name(), List.of("*")));
+                    generator.writeObjectField("aliases", aliases.renderAliases(index.name()));
                 }
                 if (sections.contains("mappings")) {
                     renderer.writeMappings(generator, requireNonNull(fieldCatalogs.get(index.name())));
@@ -228,6 +231,7 @@ public final class IndexEndpoints {
         if (values.isEmpty() && removedKeys.isEmpty()) {
             throw StoreException.ofIllegalArgument("the request body has no settings to update");
         }
+        UnsupportedSettings.rejectIndexSettings(values);
         // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
         boolean isConfirmed = changeIndices(
                 request,

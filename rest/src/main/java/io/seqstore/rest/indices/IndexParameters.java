@@ -4,9 +4,11 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.admin.CopyCounts;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
 import java.util.List;
@@ -23,25 +25,36 @@ public final class IndexParameters {
             .toList();
     static final String ACCEPT_DATA_LOSS = "accept_data_loss";
 
+    /** A decoded report, and the row that refers to it. */
+    private static final long COPY_REPORT_BYTES = 640;
+
     private IndexParameters() {}
 
     /** Resolves the {@code index} parameter. Blocks. */
     public static Catalog.ResolvedIndices resolveIndices(Catalog catalog, RestRequest request) {
-        return catalog.resolveIndices(
-                        request.getParameter("index"),
-                        IndexOptions.parse(request::getParameter),
-                        request::isIndexAllowed,
-                        /* isQuorumRequired= */ true)
-                .join();
+        return resolveIndices(
+                catalog, request, IndexOptions.parse(request::getParameter), /* isQuorumRequired= */ true);
     }
 
     /** As {@link #resolveIndices}, but for a report: it needs no quorum, and wildcards match hidden indices. */
     public static Catalog.ResolvedIndices resolveAllIndices(Catalog catalog, RestRequest request) {
         IndexOptions options = IndexOptions.parse(name ->
                 name.equals("expand_wildcards") ? request.getParameter(name, "all") : request.getParameter(name));
-        return catalog.resolveIndices(
-                        request.getParameter("index"), options, request::isIndexAllowed, /* isQuorumRequired= */ false)
+        return resolveIndices(catalog, request, options, /* isQuorumRequired= */ false);
+    }
+
+    private static Catalog.ResolvedIndices resolveIndices(
+            Catalog catalog, RestRequest request, IndexOptions options, boolean isQuorumRequired) {
+        Catalog.ResolvedIndices resolved = catalog.resolveIndices(
+                        request.getParameter("index"), options, request::isIndexAllowed, isQuorumRequired)
                 .join();
+        LargeResponses.reserveElements(request, resolved.indices().size());
+        return resolved;
+    }
+
+    /** Reserves the memory for a report about each copy of {@code indices}, before the nodes are asked. */
+    public static void reserveCopyReports(RestRequest request, List<IndexMetadata> indices) {
+        LargeResponses.reserveMemory(request, COPY_REPORT_BYTES * CopyCounts.countCopies(indices));
     }
 
     static IndexResolver createResolver(ClusterMetadata metadata, RestRequest request) {

@@ -18,6 +18,7 @@ import io.seqstore.node.admin.OperationPage;
 import io.seqstore.node.admin.ShardVerification;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -70,7 +71,7 @@ public record ReplicationEndpoints(Catalog catalog, AdminService admin) {
         return admin.readOperations(
                         new ShardId(index.indexId(), shardNumber), fromSeqNo, size, request.getParameter("preference"))
                 .thenApplyAsync(
-                        page -> RestResponse.generateJson(200, generator -> writePage(generator, page)),
+                        page -> LargeResponses.generateJson(request, generator -> writePage(generator, page)),
                         Thread::startVirtualThread)
                 .exceptionally(ReplicationEndpoints::renderMissingHistory)
                 .join();
@@ -112,6 +113,7 @@ public record ReplicationEndpoints(Catalog catalog, AdminService admin) {
 
     private RestResponse verifyIndices(RestRequest request) {
         Catalog.ResolvedIndices resolved = IndexParameters.resolveAllIndices(catalog, request);
+        IndexParameters.reserveCopyReports(request, resolved.indices());
         List<ShardVerification> verifications =
                 admin.verifyIndices(resolved.indices()).join();
         ObjectNode response = Json.MAPPER
@@ -119,26 +121,31 @@ public record ReplicationEndpoints(Catalog catalog, AdminService admin) {
                 .put("consistent", verifications.stream().allMatch(ShardVerification::isConsistent));
         ArrayNode shards = response.putArray("shards");
         for (ShardVerification verification : verifications) {
-            ArrayNode copies = shards.addObject()
-                    .put(
-                            "index",
-                            resolved.metadata()
-                                    .getIndex(verification.shardId().indexId())
-                                    .name())
-                    .put("shard", verification.shardId().shardNumber())
-                    .put("consistent", verification.isConsistent())
-                    .put("global_checkpoint", verification.globalCheckpoint())
-                    .putArray("copies");
-            for (ShardVerification.CopyDigest copy : verification.copies()) {
-                ObjectNode description = copies.addObject()
-                        .put("node", copy.nodeName())
-                        .put("operations", copy.operationCount())
-                        .put("digest", copy.digest());
-                if (copy.failure() != null) {
-                    description.put("failure", copy.failure());
-                }
+            String indexName = resolved.metadata()
+                    .getIndex(verification.shardId().indexId())
+                    .name();
+            shards.add(LargeResponses.deferNode(() -> renderVerification(indexName, verification)));
+        }
+        return LargeResponses.ofJson(request, 200, response);
+    }
+
+    private static ObjectNode renderVerification(String indexName, ShardVerification verification) {
+        ObjectNode shard = Json.MAPPER
+                .createObjectNode()
+                .put("index", indexName)
+                .put("shard", verification.shardId().shardNumber())
+                .put("consistent", verification.isConsistent())
+                .put("global_checkpoint", verification.globalCheckpoint());
+        ArrayNode copies = shard.putArray("copies");
+        for (ShardVerification.CopyDigest copy : verification.copies()) {
+            ObjectNode description = copies.addObject()
+                    .put("node", copy.nodeName())
+                    .put("operations", copy.operationCount())
+                    .put("digest", copy.digest());
+            if (copy.failure() != null) {
+                description.put("failure", copy.failure());
             }
         }
-        return RestResponse.ofJson(response);
+        return shard;
     }
 }

@@ -13,6 +13,7 @@ import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.Templates;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -64,7 +65,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
                         Templates.LEGACY,
                         (metadata, name, body) -> Templates.prepareLegacy(metadata, body),
                         (metadata, name) -> List.of(),
-                        Json.MAPPER::valueToTree));
+                        TemplateEndpoints::renderObject));
         addRoutes(
                 router,
                 "/_ilm/policy",
@@ -72,7 +73,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
                         LifecyclePolicy.ENTRIES,
                         LifecyclePolicy::preparePolicy,
                         LifecyclePolicy::listUsers,
-                        Json.MAPPER::valueToTree));
+                        TemplateEndpoints::renderObject));
     }
 
     private void addRoutes(Router router, String path, Resource resource) {
@@ -91,8 +92,8 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     private RestResponse getValues(RestRequest request, Resource resource) {
         Map<String, JsonNode> values =
                 selectValues(metadataAccess.fetchReportMetadata().join(), request, resource);
-        values.replaceAll((name, value) -> normalizeSettings(request, value));
-        return RestResponse.ofJson(resource.renderer.apply(values));
+        values.replaceAll((name, value) -> LargeResponses.deferNode(() -> normalizeSettings(request, value)));
+        return LargeResponses.ofJson(request, 200, resource.renderer.apply(values));
     }
 
     /** Returns a copy whose settings have the same form as those of an index. */
@@ -152,6 +153,10 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
                     404, "resource_not_found_exception", resource.entries.getKind() + " [" + names + "] not found");
         }
         return values;
+    }
+
+    private static JsonNode renderObject(Map<String, JsonNode> values) {
+        return Json.MAPPER.createObjectNode().setAll(values);
     }
 
     private static JsonNode renderList(String key, Map<String, JsonNode> values) {

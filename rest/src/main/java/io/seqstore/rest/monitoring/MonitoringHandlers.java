@@ -6,6 +6,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
@@ -27,7 +28,7 @@ public final class MonitoringHandlers {
         OverviewSampler sampler = new OverviewSampler(node, metadataAccess);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/metrics").handleBlocking(request -> renderMetrics(node));
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/overview")
-                .handleBlocking(request -> RestResponse.ofJson(sampler.getOverview()));
+                .handleBlocking(request -> LargeResponses.ofJson(request, 200, sampler.getOverview()));
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/live")
                 .handleBlocking(request -> RestResponse.ofText(200, "live\n"));
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/ready")

@@ -81,8 +81,8 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
         fields.rejectUnreadKeys();
         boolean refreshes = request.getBooleanParameter("refresh", false);
         SearchTargets targets = new SearchTargets(catalog, request);
-        SearchRequest searchRequest = targets.createRequest(
-                targets.resolveIndices(), body, request.getDurationParameter("scroll", Duration.ofMinutes(5)));
+        SearchRequest searchRequest =
+                targets.resolveRequest(body, request.getDurationParameter("scroll", Duration.ofMinutes(5)));
         for (IndexMetadata index : searchRequest.indices()) {
             // The counts in the response reveal what the documents contain.
             IndexResolver.checkAuthorization(

@@ -33,7 +33,7 @@ record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
         }
         List<String> types = request.getListParameter("types");
         Map<String, FieldCatalog> catalogs =
-                service.collectFieldCatalogs(new SearchTargets(catalog, request).resolveIndices());
+                service.collectFieldCatalogs(new SearchTargets(catalog, request).resolveIndicesIgnoringFilters());
         boolean includesUnmapped = request.getBooleanParameter("include_unmapped", false);
         FieldCapabilities capabilities = new FieldCapabilities(
                 catalogs, patterns, byteCount -> LargeResponses.reserveMemory(request, byteCount));

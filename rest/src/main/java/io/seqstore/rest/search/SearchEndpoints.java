@@ -100,7 +100,7 @@ public final class SearchEndpoints {
     }
 
     private RestResponse refreshIndices(RestRequest request) throws InterruptedException {
-        List<IndexMetadata> indices = new SearchTargets(catalog, request).resolveIndices();
+        List<IndexMetadata> indices = new SearchTargets(catalog, request).resolveIndicesIgnoringFilters();
         SearchService.RefreshCounts counts = service.refreshAndIndexShards(
                 indices.stream().flatMap(index -> index.getShardIds().stream()).toList());
         ObjectNode response = Json.MAPPER.createObjectNode();

@@ -7,6 +7,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Setting;
+import io.seqstore.node.catalog.AliasFilters;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexResolver;
@@ -38,20 +39,43 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
         this(catalog, request, request::getParameter);
     }
 
-    /** Blocks. */
+    /** The indices of a search, and the alias filters that restrict it. */
+    private record Selection(List<IndexMetadata> indices, AliasFilters filters) {}
+
+    /** Refuses an alias with a filter, since the caller would read past it. Blocks. */
     List<IndexMetadata> resolveIndices() {
-        return resolveConfirmedIndices().join();
+        Selection selection = resolveConfirmedIndices().join();
+        selection.filters.requireNoFilter();
+        return selection.indices;
     }
 
-    private CompletableFuture<List<IndexMetadata>> resolveConfirmedIndices() {
+    /** For a request that reveals nothing about documents. Blocks. */
+    List<IndexMetadata> resolveIndicesIgnoringFilters() {
+        return resolveConfirmedIndices().join().indices;
+    }
+
+    /** Resolves the indices, and applies the filters of their aliases. Blocks. */
+    SearchRequest resolveRequest(ObjectNode body, @Nullable Duration scrollKeepAlive) {
+        return createFilteredRequest(resolveConfirmedIndices().join(), body, scrollKeepAlive);
+    }
+
+    private SearchRequest createFilteredRequest(
+            Selection selection, ObjectNode body, @Nullable Duration scrollKeepAlive) {
+        return createRequest(
+                selection.indices, selection.filters.applyFilters(body, selection.indices), scrollKeepAlive);
+    }
+
+    private CompletableFuture<Selection> resolveConfirmedIndices() {
         return catalog.resolveIndices(
                         parameters.apply("index"),
                         IndexOptions.parse(parameters),
                         request::isIndexAllowed,
                         !Boolean.TRUE.equals(parseAllowPartialResults()))
-                .thenApply(resolved -> resolved.indices().stream()
-                        .map(RestoreBlock::requireRestored)
-                        .toList());
+                .thenApply(resolved -> new Selection(
+                        resolved.indices().stream()
+                                .map(RestoreBlock::requireRestored)
+                                .toList(),
+                        resolved.filters()));
     }
 
     /**
@@ -74,15 +98,17 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
             return service.executeSearch(() -> createPointInTimeRequest(body.deepCopy()), task);
         }
         if (scrollKeepAlive == null) {
-            CompletableFuture<List<IndexMetadata>> confirmed = resolveConfirmedIndices();
-            List<IndexMetadata> assumed = confirmed.isDone() ? confirmed.join() : resolveLocalIndices();
+            CompletableFuture<Selection> confirmed = resolveConfirmedIndices();
+            Selection assumed = confirmed.isDone() ? confirmed.join() : resolveLocalIndices();
             SearchResult result = service.attemptSearch(
-                    createRequest(assumed, body, null), () -> confirmed.join().equals(assumed), task);
+                    createFilteredRequest(assumed, body, null),
+                    () -> confirmed.join().equals(assumed),
+                    task);
             if (result != null) {
                 return result;
             }
         }
-        return service.executeSearch(() -> createRequest(resolveIndices(), body, scrollKeepAlive), task);
+        return service.executeSearch(() -> resolveRequest(body, scrollKeepAlive), task);
     }
 
     private SearchRequest createPointInTimeRequest(ObjectNode body) {
@@ -129,16 +155,17 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
         return indices;
     }
 
-    private List<IndexMetadata> resolveLocalIndices() {
+    private Selection resolveLocalIndices() {
         try {
-            return new IndexResolver(
+            Catalog.ResolvedIndices resolved = new IndexResolver(
                             catalog.getMetadataAccess().getMetadata(),
                             IndexOptions.parse(parameters),
                             request::isIndexAllowed)
-                    .resolveIndices(parameters.apply("index"));
+                    .resolveExpression(parameters.apply("index"));
+            return new Selection(resolved.indices(), resolved.filters());
         } catch (StoreException _) {
             // The error counts only if the confirmed metadata causes it too.
-            return List.of();
+            return new Selection(List.of(), AliasFilters.NONE);
         }
     }
 

@@ -14,6 +14,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -77,7 +78,7 @@ public final class SecurityEndpoints {
                 "/_security/role");
         addRoute(router, "DELETE", request -> deleteEntry(ROLES, parseName(request, Role.SUPERUSER_NAME)), ROLE_PATH);
         addRoute(router, "PUT,POST", this::createApiKey, API_KEY_PATH);
-        addRoute(router, "GET", request -> listApiKeys(), API_KEY_PATH);
+        addRoute(router, "GET", request -> listApiKeys(request), API_KEY_PATH);
         addRoute(router, "DELETE", this::invalidateApiKeys, API_KEY_PATH);
     }
 
@@ -155,15 +156,15 @@ public final class SecurityEndpoints {
         }
     }
 
-    private RestResponse listApiKeys() {
+    private RestResponse listApiKeys(RestRequest request) {
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode keys = response.putArray("api_keys");
         API_KEYS.getValues(metadataAccess.fetchReportMetadata().join())
-                .forEach((id, key) -> keys.add(renderApiKey(id, key)
+                .forEach((id, key) -> keys.add(LargeResponses.deferNode(() -> renderApiKey(id, key)
                         .put("creation", key.creationMillis())
                         .put("invalidated", false)
-                        .putPOJO("role_descriptors", key.roles())));
-        return RestResponse.ofJson(response);
+                        .putPOJO("role_descriptors", key.roles()))));
+        return LargeResponses.ofJson(request, 200, response);
     }
 
     private RestResponse invalidateApiKeys(RestRequest request) {
@@ -194,10 +195,10 @@ public final class SecurityEndpoints {
         ObjectNode response = Json.MAPPER.createObjectNode();
         type.getValues(metadataAccess.fetchReportMetadata().join()).forEach((name, value) -> {
             if (names.isEmpty() || names.contains(name)) {
-                response.set(name, renderer.apply(name, value));
+                response.set(name, LargeResponses.deferNode(() -> renderer.apply(name, value)));
             }
         });
-        return RestResponse.ofJson(response.isEmpty() && !names.isEmpty() ? 404 : 200, response);
+        return LargeResponses.ofJson(request, response.isEmpty() && !names.isEmpty() ? 404 : 200, response);
     }
 
     private <T> RestResponse deleteEntry(EntryType<T> type, String name) {

@@ -1,6 +1,9 @@
 package io.seqstore.rest.snapshot;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
@@ -11,6 +14,7 @@ import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
 import io.seqstore.node.snapshot.Snapshot;
 import io.seqstore.node.snapshot.SnapshotService;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -29,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Repositories, snapshots and restores. */
 public final class SnapshotEndpoints {
@@ -55,6 +60,9 @@ public final class SnapshotEndpoints {
         addRoute(router, "DELETE", this::unregisterRepository, REPOSITORY_PATH);
         addRoute(router, "PUT,POST", this::createSnapshot, SNAPSHOT_PATH, WAIT_PARAMETER);
         addRoute(router, "GET", this::listSnapshots, SNAPSHOT_PATH);
+        for (String path : List.of("/_snapshot", REPOSITORY_PATH, SNAPSHOT_PATH)) {
+            addRoute(router, "GET", this::getStatuses, path + "/_status");
+        }
         addRoute(router, "DELETE", this::deleteSnapshot, SNAPSHOT_PATH);
         addRoute(router, "POST", this::restoreSnapshot, SNAPSHOT_PATH + "/_restore", WAIT_PARAMETER);
     }
@@ -120,26 +128,49 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse listSnapshots(RestRequest request) throws IOException {
-        List<ObjectNode> snapshots = renderSnapshots(request, SnapshotEndpoints::renderSnapshot);
+        List<JsonNode> snapshots =
+                renderSnapshots(request, request.getRequiredParameter("repository"), SnapshotEndpoints::renderSnapshot);
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putArray("snapshots").addAll(snapshots);
-        return RestResponse.ofJson(response.put("total", snapshots.size()).put("remaining", 0));
+        return LargeResponses.ofJson(
+                request, 200, response.put("total", snapshots.size()).put("remaining", 0));
     }
 
-    /** Renders the snapshots that the request names, oldest first. */
-    private List<ObjectNode> renderSnapshots(RestRequest request, Function<Snapshot, ObjectNode> renderer)
+    /** Without a snapshot name, reports the snapshots that are running. */
+    private RestResponse getStatuses(RestRequest request) throws IOException {
+        String repositoryName = request.getParameter("repository");
+        boolean includesEnded = request.getParameter("snapshot") != null;
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        ArrayNode statuses = response.putArray("snapshots");
+        for (String name : repositoryName == null ? service.fetchLocations().keySet() : Set.of(repositoryName)) {
+            statuses.addAll(renderSnapshots(
+                    request,
+                    name,
+                    snapshot -> includesEnded || snapshot.outcome().state() == Snapshot.State.IN_PROGRESS
+                            ? SnapshotStatus.renderStatus(snapshot, name)
+                            : null));
+        }
+        return LargeResponses.ofJson(request, 200, response);
+    }
+
+    /** Renders the snapshots that the request names, oldest first, and omits those for which {@code renderer} returns null. */
+    private List<JsonNode> renderSnapshots(
+            RestRequest request, String repositoryName, Function<Snapshot, @Nullable ObjectNode> renderer)
             throws IOException {
-        Repository repository = openRepository(request);
+        Repository repository = service.openRepository(repositoryName);
         Set<String> names = Set.copyOf(selectByName(
                 repository.listSnapshotNames(),
                 List::of,
-                request.getRequiredParameter("snapshot"),
+                request.getParameter("snapshot", ""),
                 Repository::createMissingError));
-        List<Map.Entry<Long, ObjectNode>> rendered = new ArrayList<>();
+        List<Map.Entry<Long, JsonNode>> rendered = new ArrayList<>();
         repository.visitSnapshots(names::contains, snapshot -> {
             ObjectNode description = renderer.apply(snapshot);
-
-            rendered.add(Map.entry(snapshot.startMillis(), description));
+            if (description != null) {
+                String json = description.toString();
+                LargeResponses.reserveMemory(request, json.length());
+                rendered.add(Map.entry(snapshot.startMillis(), description.rawValueNode(new RawValue(json))));
+            }
         });
         return rendered.stream()
                 .sorted(Map.Entry.comparingByKey())

@@ -24,7 +24,7 @@ public enum FileFormat {
     ID_RUN("SQID", 1),
     FILE_COPY("SQFC", 1),
     DETACHED_COPY("SQDC", 1),
-    SNAPSHOT("SQSN", 1),
+    SNAPSHOT("SQSN", 2),
     SNAPSHOT_INCREMENT("SQIN", 1),
     RAFT_LOG("SQRL", 1),
     /** Every release must be able to read it, so its version never changes. */

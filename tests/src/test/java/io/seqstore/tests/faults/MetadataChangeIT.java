@@ -98,7 +98,8 @@ class MetadataChangeIT {
                             .equals(List.of("node-4")));
             current.put("/app-new", "{\"settings\": {\"number_of_replicas\": 0}}")
                     .requireSuccess();
-            current.post("/_aliases", ALIAS_SWITCH).requireSuccess();
+            assertThat(current.post("/_aliases", ALIAS_SWITCH).status()).isEqualTo(503);
+            current.post("/_aliases?accept_data_loss=true", ALIAS_SWITCH).requireSuccess();
             current.put("/app/_doc/1?refresh=true", "{}").requireSuccess();
 
             assertThat(Stream.of("/app-*/_count", "/app/_search", "/app/_doc/1", "/app-*/_refresh")

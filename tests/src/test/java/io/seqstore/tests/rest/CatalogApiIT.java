@@ -199,7 +199,7 @@ class CatalogApiIT extends SharedCluster {
         first.sendRequest("PUT /green");
         second.checkResponse("PUT /current/_doc/1?require_alias=true {}", 201, "{'_index':'blue'}");
         second.checkError("PUT /green/_doc/1?require_alias=true {}", 404, "not an alias");
-        first.checkError("PUT /green/_alias/current {'filter':{'match_all':{}}}", 400, "filter");
+        first.checkError("PUT /green/_alias/current {'routing':'a'}", 400, "routing");
         first.checkError("PUT /green/_alias/blue", 400, "invalid_alias_name_exception");
         first.sendRequest("PUT /green/_alias/current");
         second.checkError("POST /current/_doc {}", 400, "no write index");

@@ -69,6 +69,12 @@ class SnapshotFaultIT {
             JsonClient client = cluster.getClient();
             client.put(REPOSITORY + "/first", null).requireSuccess();
 
+            assertThat(client.get("/_snapshot/_status")
+                            .requireSuccess()
+                            .at("/snapshots/0/state")
+                            .asText())
+                    .isEqualTo("STARTED");
+
             client.delete("/expired?accept_data_loss=true").requireSuccess();
 
             Polling.waitUntil(
@@ -79,6 +85,13 @@ class SnapshotFaultIT {
             assertThat(snapshot.path("state").asText()).as("%s", snapshot).isEqualTo("SUCCESS");
             assertThat(snapshot.path("indices")).extracting(JsonNode::asText).containsExactly("logs");
             assertThat(snapshot.path("reason").asText()).contains("[expired]");
+            JsonNode status =
+                    client.get(REPOSITORY + "/first/_status").requireSuccess().at("/snapshots/0");
+            assertThat(status.at("/shards_stats/done").asInt()).isOne();
+            assertThat(status.at("/indices/logs/stats/total/size_in_bytes"))
+                    .isEqualTo(snapshot.required("size_in_bytes"));
+            assertThat(client.get(REPOSITORY + "/_status").requireSuccess().required("snapshots"))
+                    .isEmpty();
             assertThat(restoreAndCount(client, "first", "restored")).isOne();
         }
     }

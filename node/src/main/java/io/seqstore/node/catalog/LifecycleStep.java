@@ -1,0 +1,59 @@
+package io.seqstore.node.catalog;
+
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the lifecycle policy of an index waits for, in Elasticsearch's terms. Only the phases {@code hot} and {@code delete} act here.
+ *
+ * @param originMillis the time from which {@code min_age} counts
+ * @param problem why the policy cannot proceed, or null
+ */
+public record LifecycleStep(
+        String policyName,
+        long originMillis,
+        String phase,
+        String action,
+        String name,
+        @Nullable String problem) {
+    /** Returns null for an index without a policy. */
+    public static @Nullable LifecycleStep findStep(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
+        String policyName = index.settings().getValues().getOrDefault(LifecyclePolicy.POLICY_NAME_KEY, "");
+        if (policyName.isEmpty()) {
+            return null;
+        }
+        LifecyclePolicy policy = LifecyclePolicy.getPolicy(metadata, index);
+        long originMillis = LifecyclePolicy.getAgeOriginMillis(index);
+        boolean isWritten = LifecycleService.findWrittenGroup(metadata, index) != null;
+        if (LifecyclePolicy.ENTRIES.findValue(metadata, policyName) == null
+                && !policyName.equals(LifecyclePolicy.BUILT_IN_NAME)) {
+            return new LifecycleStep(
+                    policyName, originMillis, "new", "init", "ERROR", "policy [" + policyName + "] does not exist");
+        }
+        if (isWritten && policy.rollover() != null) {
+            return new LifecycleStep(policyName, originMillis, "hot", "rollover", "check-rollover-ready", null);
+        }
+        if (policy.awaitsRollover(index)) {
+            return new LifecycleStep(
+                    policyName,
+                    originMillis,
+                    "hot",
+                    "rollover",
+                    "ERROR",
+                    "the index has not rolled over, and is not the write index of a data stream or of index.lifecycle.rollover_alias");
+        }
+        if (!policy.isExpired(index, nowMillis)) {
+            return new LifecycleStep(policyName, originMillis, "hot", "complete", "complete", null);
+        }
+        return isWritten
+                ? new LifecycleStep(
+                        policyName,
+                        originMillis,
+                        "delete",
+                        "delete",
+                        "ERROR",
+                        "a write index is never deleted; add a rollover to the policy")
+                : new LifecycleStep(policyName, originMillis, "delete", "delete", "delete", null);
+    }
+}

@@ -13,9 +13,18 @@ import java.util.Map;
 public sealed interface MetadataChange {
     String CONFLICT_TYPE = "metadata_version_conflict_exception";
 
-    void writeTo(WireWriter writer);
+    /** Writes the tag, then the fields. */
+    void writeFields(WireWriter writer);
+
+    default void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
 
     static MetadataChange readFrom(WireReader reader) {
+        return reader.readRecord(MetadataChange::readFields);
+    }
+
+    private static MetadataChange readFields(WireReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
             case 0 -> new CreateIndex(reader.readString(), IndexSettings.readValues(reader), reader.readString());
@@ -37,7 +46,7 @@ public sealed interface MetadataChange {
     /** Fails with 400 {@code resource_already_exists_exception} if the index exists. The caller validates the name. */
     record CreateIndex(String name, Map<String, String> settings, String mappingJson) implements MetadataChange {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             IndexSettings.writeValues(settings, writer.writeByte(0).writeString(name));
             writer.writeString(mappingJson);
         }
@@ -47,7 +56,7 @@ public sealed interface MetadataChange {
     record UpdateSettings(long indexId, Map<String, String> values, List<String> removedKeys)
             implements MetadataChange {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             IndexSettings.writeValues(values, writer.writeByte(1).writeVarLong(indexId));
             writer.writeCollection(removedKeys, (key, output) -> output.writeString(key));
         }
@@ -56,7 +65,7 @@ public sealed interface MetadataChange {
     /** Adds a mapping version. {@code mappingJson} is the whole merged mapping. */
     record PutMapping(long indexId, int expectedMappingVersion, String mappingJson) implements MetadataChange {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(2).writeVarLong(indexId);
             writer.writeVarInt(expectedMappingVersion).writeString(mappingJson);
         }
@@ -64,7 +73,7 @@ public sealed interface MetadataChange {
 
     record DeleteIndex(long indexId) implements MetadataChange {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(3).writeVarLong(indexId);
         }
     }
@@ -72,7 +81,7 @@ public sealed interface MetadataChange {
     /** Fails as {@link CreateIndex} does if an index has this name. */
     record RequireIndexAbsent(String name) implements MetadataChange {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(4).writeString(name);
         }
     }
@@ -80,7 +89,7 @@ public sealed interface MetadataChange {
     /** {@code expectedVersion} is a version, {@link MetadataEntry#ABSENT} or {@link MetadataEntry#ANY_VERSION}. */
     record PutEntry(String kind, String name, String json, long expectedVersion) implements MetadataChange {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(5).writeString(kind).writeString(name);
             writer.writeString(json).writeLong(expectedVersion);
         }
@@ -88,7 +97,7 @@ public sealed interface MetadataChange {
 
     record DeleteEntry(String kind, String name, long expectedVersion) implements MetadataChange {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(6).writeString(kind).writeString(name).writeLong(expectedVersion);
         }
     }
@@ -96,7 +105,7 @@ public sealed interface MetadataChange {
     /** A condition on an entry that the transaction does not write. */
     record RequireEntry(String kind, String name, long expectedVersion) implements MetadataChange {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(7).writeString(kind).writeString(name).writeLong(expectedVersion);
         }
     }

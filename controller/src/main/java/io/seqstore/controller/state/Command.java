@@ -16,9 +16,18 @@ import java.util.List;
 
 /** An input of {@link Planner}. Applying a command twice in a row has the effect of applying it once. */
 public sealed interface Command {
-    void writeTo(WireWriter writer);
+    /** Writes the tag, then the fields. */
+    void writeFields(WireWriter writer);
+
+    default void writeTo(WireWriter writer) {
+        writer.writeRecord(this::writeFields);
+    }
 
     static Command readFrom(WireReader reader) {
+        return reader.readRecord(Command::readFields);
+    }
+
+    private static Command readFields(WireReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
             case 0 -> new Tick();
@@ -55,7 +64,7 @@ public sealed interface Command {
     /** Only advances time. */
     record Tick() implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(0);
         }
     }
@@ -63,7 +72,7 @@ public sealed interface Command {
     /** Sets the cluster uuid unless it is set. */
     record InitializeCluster(String clusterUuid) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(1).writeString(clusterUuid);
         }
     }
@@ -87,7 +96,7 @@ public sealed interface Command {
             long logPosition)
             implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             descriptor.writeTo(writer.writeByte(2));
             writer.writeVarLong(previousIncarnation).writeLong(processId);
             writer.writeString(diskId).writeVarLong(diskIncarnation).writeLong(logPosition);
@@ -96,14 +105,14 @@ public sealed interface Command {
 
     record SetNodeState(String nodeName, long incarnation, NodeState state) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(3).writeString(nodeName).writeVarLong(incarnation).writeEnum(state);
         }
     }
 
     record RecordLogPosition(String nodeName, long incarnation, long logPosition) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(4).writeString(nodeName).writeVarLong(incarnation).writeLong(logPosition);
         }
     }
@@ -114,7 +123,7 @@ public sealed interface Command {
      */
     record RecordFinalPosition(String nodeName, long incarnation, String diskId, long logPosition) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(20)
                     .writeString(nodeName)
                     .writeVarLong(incarnation)
@@ -125,14 +134,14 @@ public sealed interface Command {
 
     record ChangeInSyncSet(InSyncRequest request) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             request.writeTo(writer.writeByte(5));
         }
     }
 
     record ReportCopy(CopyReport report) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             report.writeTo(writer.writeByte(6));
         }
     }
@@ -140,7 +149,7 @@ public sealed interface Command {
     /** {@code transactionId} is random and identifies a retry. */
     record Transaction(long transactionId, List<MetadataChange> changes) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(7).writeLong(transactionId).writeCollection(changes, MetadataChange::writeTo);
         }
     }
@@ -148,28 +157,28 @@ public sealed interface Command {
     /** Raises the cluster's feature level, if every registered node supports {@code level}. */
     record FinalizeFeatureLevel(int level) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(16).writeVarInt(level);
         }
     }
 
     record SetDraining(String nodeName, boolean draining) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(8).writeString(nodeName).writeBoolean(draining);
         }
     }
 
     record SetDiskState(String nodeName, DiskState diskState) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(9).writeString(nodeName).writeEnum(diskState);
         }
     }
 
     record SetLinksImpaired(String nodeName, boolean linksImpaired) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(15).writeString(nodeName).writeBoolean(linksImpaired);
         }
     }
@@ -177,7 +186,7 @@ public sealed interface Command {
     /** Declares an absent node lost, so that no promotion waits for it and its copies are rebuilt without further delay. */
     record RemoveNode(String nodeName) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(10).writeString(nodeName);
         }
     }
@@ -185,7 +194,7 @@ public sealed interface Command {
     /** Builds a copy on {@code targetNode}, then retires the one on {@code sourceNode}. */
     record MoveCopy(ShardId shardId, String sourceNode, String targetNode) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(11).writeShardId(shardId).writeString(sourceNode).writeString(targetNode);
         }
     }
@@ -193,7 +202,7 @@ public sealed interface Command {
     /** Asks the primary to hand off to the started copy on {@code targetNode}. */
     record MovePrimary(ShardId shardId, String targetNode) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(12).writeShardId(shardId).writeString(targetNode);
         }
     }
@@ -216,7 +225,7 @@ public sealed interface Command {
         }
 
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(14).writeLong(acceptanceId);
         }
     }
@@ -224,7 +233,7 @@ public sealed interface Command {
     /** Ends history {@code historyId} and starts a new one from whatever {@code nodeName} holds. May lose data. */
     record PromoteStaleCopy(ShardId shardId, long historyId, String nodeName) implements Command {
         @Override
-        public void writeTo(WireWriter writer) {
+        public void writeFields(WireWriter writer) {
             writer.writeByte(13).writeShardId(shardId).writeVarLong(historyId).writeString(nodeName);
         }
     }

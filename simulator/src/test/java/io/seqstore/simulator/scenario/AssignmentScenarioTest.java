@@ -54,9 +54,10 @@ class AssignmentScenarioTest extends Scenario {
     void copyReplaysAfterItsRetirementIsCancelled() {
         SimulatedNode retiring = retireReplica();
         // Without a started primary, the controller does not unassign the copy when it leaves the in-sync set.
+        cluster.getNodes().forEach(node -> network.blockLink(node.getName(), SimulatedController.ADDRESS));
+        scheduler.runFor(3_000); // The failure detector would mark a node with a recent heartbeat as live again.
         controller.setBatchMillis(10);
         for (SimulatedNode node : cluster.getNodes()) {
-            network.blockLink(node.getName(), SimulatedController.ADDRESS);
             controller.submitCommand(new Command.SetNodeState(
                     node.getName(), controller.getIncarnation(node.getName()), NodeState.ABSENT));
         }
@@ -69,6 +70,7 @@ class AssignmentScenarioTest extends Scenario {
         indexDocument("a");
         scheduler.runFor(1_000);
         primary.getProcess().compactCopy(shardId);
+        assertThat(getShard().findAssignedCopy(retiring.getName()).retiring()).isTrue();
 
         cluster.setReplicaCount(2);
         controller.setNodeState(primary.getName(), NodeState.LIVE);

@@ -34,6 +34,9 @@ public final class ClusterChecker {
     /** The highest incarnation of each node that may have run on a disk that is now gone. */
     private final Map<String, Long> lostIncarnationsByNode = new HashMap<>();
 
+    /** The committed checkpoint when each copy last lost its disk in the present history. */
+    private final Map<CopyKey, Long> checkpointsAtDiskLoss = new HashMap<>();
+
     private record CopyKey(ShardId shardId, String nodeName) {}
 
     ClusterChecker(SimulatedCluster cluster) {
@@ -99,16 +102,23 @@ public final class ClusterChecker {
                 .forEach((process, store) -> store.checkHoldsAcknowledged(process.getDurablePosition()));
     }
 
-    void checkFileCopy(ShardId shardId, String nodeName) {
+    /** An old image can hold every operation and be put in sync by a promotion, with a checkpoint below compacted history. */
+    void checkFileCopy(ShardId shardId, String nodeName, long globalCheckpoint) {
         cluster.getCoverage().countState(Coverage.State.FILE_COPY);
         boolean justified = cluster.getSpec().retentionMillis() < ClusterSpec.UNLIMITED_MILLIS
                 || !cluster.hasIndex()
                 || isForcedPromotionPending(cluster.getShard(shardId))
+                || globalCheckpoint < checkpointsAtDiskLoss.getOrDefault(new CopyKey(shardId, nodeName), -1L)
                 || !intactCopies.contains(new CopyKey(shardId, nodeName));
         checkRule(justified, "P5: a copy took a file copy within the retention window", shardId, nodeName);
     }
 
     void recordDiskLoss(String nodeName) {
+        for (ShardMetadata shard : cluster.getController().getMetadata().getShards()) {
+            checkpointsAtDiskLoss.put(
+                    new CopyKey(shard.shardId(), nodeName),
+                    cluster.getModel(shard.shardId()).getCommittedCheckpoint());
+        }
         intactCopies.removeIf(key -> key.nodeName().equals(nodeName));
         lostIncarnationsByNode.put(nodeName, cluster.getController().getIncarnation(nodeName));
     }
@@ -134,6 +144,7 @@ public final class ClusterChecker {
             cluster.getCoverage().countState(Coverage.State.FORCED_PROMOTION);
             cluster.getModel(shard.shardId(), previous.historyId()).abandonHistory();
             intactCopies.removeIf(key -> key.shardId().equals(shard.shardId()));
+            checkpointsAtDiskLoss.keySet().removeIf(key -> key.shardId().equals(shard.shardId()));
         } else if (shard.primaryNode() != null && shard.primaryTerm() > previous.primaryTerm()) {
             requireIntactCandidate(previous, shard);
         }

@@ -191,10 +191,14 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
 
     @Override
     public void onCopyClosed(ShardId shardId, CloseReason reason) {
-        openStores.remove(shardId);
+        CheckedStore store = openStores.remove(shardId);
         reportStage(reason.name(), shardId);
         if (reason == CloseReason.REPLACED) {
-            cluster.getChecker().checkFileCopy(shardId, node.getName());
+            cluster.getChecker()
+                    .checkFileCopy(
+                            shardId,
+                            node.getName(),
+                            requireNonNull(store).getState().globalCheckpoint());
         }
     }
 

@@ -271,7 +271,8 @@ enum Mutation {
             "metadata.isDiskTrusted(shard, copy)), pending)",
             "metadata.isDiskTrusted(shard, copy)), pending) && !pending.hasWaited(5_000, nowMillis)",
             "EvidenceScenarioTest#recentImageWaitsForTheOtherCopies"),
-    WAIT_ONLY_FOR_IN_SYNC_COPIES(
+    PROMOTE_AFTER_METADATA_LOSS_WITHOUT_ALL_COPIES("state/PrimarySelector", "|| !haveAllReported(shard.assignedCopies(), pending)", "", "EvidenceScenarioTest#runningCopiesWaitForEveryAssignedCopyAfterALossOfMetadata"),
+WAIT_ONLY_FOR_IN_SYNC_COPIES(
             "state/PrimarySelector",
             "metadata.isDiskTrusted(shard, copy)",
             "metadata.isDiskTrusted(shard, copy) && shard.findInSyncCopy(copy.nodeName()) != null",

@@ -140,7 +140,19 @@ class EvidenceScenarioTest extends Scenario {
         assertThat(getShard().historyId()).isOne();
     }
 
-    /** Returns the sequence number of an acknowledged write that the image lacks. */
+    @Test
+void runningCopiesWaitForEveryAssignedCopyAfterALossOfMetadata() {
+long seqNo = indexDocument("a").getSeqNo(0);
+stopAndAwaitRemoval(replicaA);
+controller.commitCommand(new Command.AcceptMetadataLoss(1));
+assertNoPromotion();
+
+replicaA.startProcess();
+cluster.runUntil("a copy is promoted", () -> getShard().primaryNode() != null);
+assertSeqNoOnAllCopies("a", seqNo);
+}
+
+/** Returns the sequence number of an acknowledged write that the image lacks. */
     private long rebootWithImageOnReplicaA() {
         replicaA.setWithholdingLogPositions(true);
         Runnable restoreImage = replicaA.captureDiskImage();

@@ -60,13 +60,10 @@ class PromotionIT {
     }
 
     /** With the controllers stopped, no heartbeat records a position beyond the image, however long the writes take. */
-    @ParameterizedTest(name = "writeCount={0}")
-    @ValueSource(ints = {100, 1_000})
-    void imageFromATimeWithoutAQuorumWaitsForTheIntactCopies(int writeCount) throws Exception {
-        boolean rebooted = writeCount == 1_000;
+    @ParameterizedTest(name = "rebooted={0}") @ValueSource(booleans = {false, true}) void imageFromATimeWithoutAQuorumWaitsForTheIntactCopies(boolean rebooted) throws Exception {
         cluster.killNodes(controllers);
         Path image = takeImage(replicaA);
-        index.appendDocuments(writeCount);
+        index.appendDocuments(1_000);
         cluster.killNodes(primary, replicaA, replicaB);
         restoreImage(replicaA, image);
         if (rebooted) {

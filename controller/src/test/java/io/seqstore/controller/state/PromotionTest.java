@@ -1,0 +1,156 @@
+package io.seqstore.controller.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.AllocationExplainer;
+import io.seqstore.controller.allocation.PromotionAdvisor;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The choice of a primary among copies that have restarted, and what an operator is told and allowed. */
+class PromotionTest {
+    private static final long DAY_MILLIS = 86_400_000;
+    private static final List<String> NODES = List.of("n0", "n1", "n2");
+
+    private final ModelCluster cluster = new ModelCluster(3, 3);
+    private String primary;
+    private String replicaA;
+    private String replicaB;
+
+    @BeforeEach
+    void createShard() {
+        cluster.createIndex("logs", 1);
+        cluster.settleShards();
+        primary = getShard().primaryNode();
+        List<String> replicas = NODES.stream().filter(name -> !name.equals(primary)).toList();
+        replicaA = replicas.getFirst();
+        replicaB = replicas.getLast();
+    }
+
+    @Test
+    void copyWithoutEvidenceWaitsWithoutATimeoutAndTheExplanationNamesTheAbsentNodes() {
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        restartAndReport(replicaA, 10);
+        cluster.advanceTime(DAY_MILLIS);
+        restartAndReport(replicaB, 10);
+        cluster.advanceTime(DAY_MILLIS);
+
+        assertThat(getShard().primaryNode()).isNull();
+        assertThat(explainShard()).contains("waits for the nodes [" + primary + "]", "DELETE /_cluster/nodes/NAME");
+    }
+
+    @Test
+    void provenCopyWaitsForASilentLiveNodeOnlyForABoundedTimeDespiteAClockJump() {
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        cluster.restartNode(replicaA, "disk", 0);
+        cluster.recordFinalPosition(replicaB, 0);
+        restartAndReport(replicaB, 10);
+        cluster.advanceTime(-500_000);
+        assertThat(getShard().primaryNode()).isNull();
+
+        cluster.advanceTime(PrimarySelector.REPORT_TIMEOUT_MILLIS);
+        assertThat(getShard().primaryNode()).isEqualTo(replicaB);
+    }
+
+    @Test
+    void delayedReportDoesNotReplaceALaterOne() {
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        restartAndReport(replicaA, 30);
+        reportCopy(replicaA, 10);
+        restartAndReport(replicaB, 20);
+        restartAndReport(primary, 20);
+
+        assertThat(getShard().primaryNode()).isEqualTo(replicaA);
+    }
+
+    @Test
+    void copyThatTheSurvivingMetadataShowsAsRemovedCanBeTheMostAdvanced() {
+        requestCandidates(List.of(primary, replicaB), List.of());
+        cluster.applyCommand(new Command.AcceptMetadataLoss(1));
+        reportCopy(primary, 10);
+        reportCopy(replicaB, 10);
+        cluster.advanceTime(DAY_MILLIS);
+        assertThat(getShard().primaryNode()).isNull();
+
+        reportCopy(replicaA, 20);
+        assertThat(getShard().inSyncCopies()).extracting(InSyncCopy::nodeName).containsExactly(replicaA);
+        assertThat(getShard().primaryTerm()).isGreaterThan(Command.AcceptMetadataLoss.SKIPPED_COUNT);
+    }
+
+    @Test
+    void metadataLossKeepsTheHistoryOnlyIfEveryCopyWasCompared() {
+        cluster.applyCommand(new Command.AcceptMetadataLoss(1));
+        NODES.forEach(name -> reportCopy(name, name.equals(replicaB) ? 10 : 20));
+        assertThat(getShard().historyId()).isOne();
+        assertThat(getShard().inSyncCopies()).extracting(InSyncCopy::nodeName).containsExactlyInAnyOrder(primary, replicaA);
+
+        cluster.settleShards();
+        cluster.setNodeState(NodeState.ABSENT, List.of(replicaB));
+        cluster.applyCommand(new Command.AcceptMetadataLoss(2));
+        List.of(primary, replicaA).forEach(name -> reportCopy(name, 20));
+        assertThat(explainShard()).contains("waits for the nodes [" + replicaB + "]");
+        cluster.applyCommand(new Command.RemoveNode(replicaB));
+        assertThat(getShard().primaryNode()).isNotNull();
+        assertThat(getShard().historyId()).isGreaterThan(Command.AcceptMetadataLoss.SKIPPED_COUNT);
+    }
+
+    @Test
+    void forcedPromotionMustNotBypassAnEligibleCopy() {
+        requestCandidates(List.of(primary, replicaB), List.of());
+        requestCandidates(List.of(primary), List.of(replicaB));
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        assertThatThrownBy(() -> cluster.applyCommand(new Command.PromoteStaleCopy(getShard().shardId(), 1, replicaA)))
+                .hasMessageContaining("eligible copy on the running node [" + replicaB + "]");
+
+        cluster.setNodeState(NodeState.ABSENT, List.of(replicaB));
+        assertThat(createAdvisor().findBypassedNodes(replicaA, false)).containsExactly(replicaB);
+        assertThat(createAdvisor().findBypassedNodes(replicaA, true)).containsExactlyInAnyOrder(primary, replicaB);
+    }
+
+    @Test
+    void removedCopyThatMissedNoWriteIsRecommendedUnlessItsFilesAreGone() {
+        requestCandidates(List.of(primary, replicaB), List.of());
+        requestCandidates(List.of(primary), List.of());
+        cluster.restartNode(primary, "new-disk", 0);
+        reportCopy(replicaB, 10);
+        assertThat(explainShard()).contains("nodes [" + replicaB + "], whose copies hold every acknowledged write");
+        assertThat(createAdvisor().findBypassedNodes(replicaA, false)).containsExactly(replicaB);
+        assertThat(createAdvisor().findBypassedNodes(replicaB, false)).isEmpty();
+
+        restartAndReport(replicaB, -1);
+        assertThat(createAdvisor().findBypassedNodes(replicaA, false)).isEmpty();
+    }
+
+    private ShardMetadata getShard() {
+        return cluster.getMetadata().getShards().iterator().next();
+    }
+
+    private PromotionAdvisor createAdvisor() {
+        return new PromotionAdvisor(cluster.getMetadata(), getShard());
+    }
+
+    private String explainShard() {
+        return AllocationExplainer.explainShard(cluster.getMetadata(), getShard());
+    }
+
+    private void restartAndReport(String nodeName, long maxSeqNo) {
+        cluster.restartNode(nodeName, "disk", 0);
+        reportCopy(nodeName, maxSeqNo);
+    }
+
+    private void reportCopy(String nodeName, long maxSeqNo) {
+        cluster.applyCommand(cluster.createReport(getShard(), nodeName, true, maxSeqNo));
+    }
+
+    private void requestCandidates(List<String> inSyncNodes, List<String> eligibleNodes) {
+        ShardMetadata shard = getShard();
+        cluster.applyCommand(new Command.ChangeInSyncSet(new InSyncRequest(shard.shardId(), shard.primaryTerm(), shard.inSyncVersion(),
+                inSyncNodes.stream().map(shard::findCandidate).toList(), eligibleNodes.stream().map(shard::findCandidate).toList(), null, null)));
+    }
+}

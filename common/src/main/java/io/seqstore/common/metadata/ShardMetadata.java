@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param assignedCopies a superset of {@code inSyncCopies} and {@code eligibleCopies}
  * @param handoffNode asks the primary to finish its pending writes, then name this node as its successor. Without a
  *     primary, it asks this node to fetch the operations that only other candidates hold.
- * @param conflictNode a node whose stable history contradicts the last primary's. The shard then has no primary until an
+ * @param conflictNode a node whose stable history contradicts that of the candidates. The shard then has no primary until an
  *     operator forces a promotion.
  */
 public record ShardMetadata(

@@ -47,7 +47,7 @@ public final class AllocationExplainer {
                         + (node.isAtFloodStage() ? "; its disk is at the flood stage" : "")
                 : "; the node has been absent since " + Instant.ofEpochMilli(node.stateSinceMillis());
         if (copy.nodeName().equals(shard.conflictNode())) {
-            return "has stable operations that the last primary lacks" + nodeState;
+            return "has stable operations that every candidate lacks" + nodeState;
         } else if (copy.failed()) {
             return "the copy is missing, corrupt or on a failed disk" + nodeState;
         } else if (metadata.isCopyPromotable(shard, copy)) {

@@ -44,8 +44,8 @@ public final class PromotionAdvisor {
     String explainMissingPrimary() {
         if (shard.conflictNode() != null) {
             return "history conflict: the copy on node [" + shard.conflictNode()
-                    + "] has stable operations that the last primary lacks,"
-                    + " so an old disk was promoted. Export the copies with seqstore salvage, then choose one with the reroute command allocate_stale_primary";
+                    + "] has stable operations that every candidate lacks,"
+                    + " so their disks are old images. Export the copies with seqstore salvage, then choose one with the reroute command allocate_stale_primary";
         } else if (shard.handoffNode() != null && shard.primaryNode() == null) {
             return "no disk is proven to be current, so the copy on node [" + shard.handoffNode()
                     + "] fetches the operations that only the other copies hold, and is then promoted" + explainWait();

@@ -107,12 +107,22 @@ final class PrimarySelector {
         if (!provenReports.isEmpty()) {
             return awaitsLiveNode(promotableCopies, pending, nowMillis) ? shard : promoteAmong(shard, provenReports);
         }
-        if (!haveAllReported(filterCopies(shard, copy -> metadata.isDiskTrusted(shard, copy)), pending)) {
+        if (!haveAllReported(filterCopies(shard, copy -> metadata.isDiskTrusted(shard, copy)), pending)
+                || awaitsLiveNode(shard.assignedCopies(), pending, nowMillis)) {
             return shard.withHandoffNode(null);
         }
         List<CopyReport> reports = listUsableReports(promotableCopies, pending);
         List<CopyReport> completeReports = findCompleteReports(reports);
-        return completeReports.isEmpty() ? requestMerge(shard, reports) : promoteAmong(shard, completeReports);
+        if (completeReports.isEmpty()) {
+            return requestMerge(shard, reports);
+        }
+        // An intact candidate has reached every global checkpoint, so a copy with a higher one shows that none is left.
+        long maxSeqNo = completeReports.getFirst().content().maxSeqNo();
+        return listUsableReports(shard.assignedCopies(), pending).stream()
+                .filter(report -> report.content().globalCheckpoint() > maxSeqNo)
+                .findFirst()
+                .map(report -> shard.withHandoffNode(null).withConflictNode(report.nodeName()))
+                .orElseGet(() -> promoteAmong(shard, completeReports));
     }
 
     /** The lost changes may have admitted any assigned copy and removed any other, so neither set is evidence. */

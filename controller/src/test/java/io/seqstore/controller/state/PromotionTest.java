@@ -28,7 +28,8 @@ class PromotionTest {
         cluster.createIndex("logs", 1);
         cluster.settleShards();
         primary = getShard().primaryNode();
-        List<String> replicas = NODES.stream().filter(name -> !name.equals(primary)).toList();
+        List<String> replicas =
+                NODES.stream().filter(name -> !name.equals(primary)).toList();
         replicaA = replicas.getFirst();
         replicaB = replicas.getLast();
     }
@@ -88,7 +89,9 @@ class PromotionTest {
         cluster.applyCommand(new Command.AcceptMetadataLoss(1));
         NODES.forEach(name -> reportCopy(name, name.equals(replicaB) ? 10 : 20));
         assertThat(getShard().historyId()).isOne();
-        assertThat(getShard().inSyncCopies()).extracting(InSyncCopy::nodeName).containsExactlyInAnyOrder(primary, replicaA);
+        assertThat(getShard().inSyncCopies())
+                .extracting(InSyncCopy::nodeName)
+                .containsExactlyInAnyOrder(primary, replicaA);
 
         cluster.settleShards();
         cluster.setNodeState(NodeState.ABSENT, List.of(replicaB));
@@ -105,7 +108,8 @@ class PromotionTest {
         requestCandidates(List.of(primary, replicaB), List.of());
         requestCandidates(List.of(primary), List.of(replicaB));
         cluster.setNodeState(NodeState.ABSENT, List.of(primary));
-        assertThatThrownBy(() -> cluster.applyCommand(new Command.PromoteStaleCopy(getShard().shardId(), 1, replicaA)))
+        assertThatThrownBy(() -> cluster.applyCommand(
+                        new Command.PromoteStaleCopy(getShard().shardId(), 1, replicaA)))
                 .hasMessageContaining("eligible copy on the running node [" + replicaB + "]");
 
         cluster.setNodeState(NodeState.ABSENT, List.of(replicaB));
@@ -150,7 +154,13 @@ class PromotionTest {
 
     private void requestCandidates(List<String> inSyncNodes, List<String> eligibleNodes) {
         ShardMetadata shard = getShard();
-        cluster.applyCommand(new Command.ChangeInSyncSet(new InSyncRequest(shard.shardId(), shard.primaryTerm(), shard.inSyncVersion(),
-                inSyncNodes.stream().map(shard::findCandidate).toList(), eligibleNodes.stream().map(shard::findCandidate).toList(), null, null)));
+        cluster.applyCommand(new Command.ChangeInSyncSet(new InSyncRequest(
+                shard.shardId(),
+                shard.primaryTerm(),
+                shard.inSyncVersion(),
+                inSyncNodes.stream().map(shard::findCandidate).toList(),
+                eligibleNodes.stream().map(shard::findCandidate).toList(),
+                null,
+                null)));
     }
 }

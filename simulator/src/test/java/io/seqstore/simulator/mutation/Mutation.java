@@ -271,8 +271,12 @@ enum Mutation {
             "metadata.isDiskTrusted(shard, copy)), pending)",
             "metadata.isDiskTrusted(shard, copy)), pending) && !pending.hasWaited(5_000, nowMillis)",
             "EvidenceScenarioTest#recentImageWaitsForTheOtherCopies"),
-    PROMOTE_AFTER_METADATA_LOSS_WITHOUT_ALL_COPIES("state/PrimarySelector", "|| !haveAllReported(shard.assignedCopies(), pending)", "", "EvidenceScenarioTest#runningCopiesWaitForEveryAssignedCopyAfterALossOfMetadata"),
-WAIT_ONLY_FOR_IN_SYNC_COPIES(
+    PROMOTE_AFTER_METADATA_LOSS_WITHOUT_ALL_COPIES(
+            "state/PrimarySelector",
+            "|| !haveAllReported(shard.assignedCopies(), pending)",
+            "",
+            "EvidenceScenarioTest#runningCopiesWaitForEveryAssignedCopyAfterALossOfMetadata"),
+    WAIT_ONLY_FOR_IN_SYNC_COPIES(
             "state/PrimarySelector",
             "metadata.isDiskTrusted(shard, copy)",
             "metadata.isDiskTrusted(shard, copy) && shard.findInSyncCopy(copy.nodeName()) != null",
@@ -327,6 +331,11 @@ WAIT_ONLY_FOR_IN_SYNC_COPIES(
             "role instanceof ConflictRole &&",
             "false &&",
             "HistoryConflictScenarioTest#conflictStopsASuccessorThatCannotReachTheConflictingCopy"),
+    PROMOTE_BELOW_REPORTED_CHECKPOINT(
+            "state/PrimarySelector",
+            "report.content().globalCheckpoint() > maxSeqNo",
+            "false",
+            "HistoryConflictScenarioTest#imageIsNotPromotedIfARunningCopyHasAHigherCheckpoint"),
     PROMOTE_DESPITE_CONFLICT(
             "state/PrimarySelector",
             "shard.conflictNode() != null",

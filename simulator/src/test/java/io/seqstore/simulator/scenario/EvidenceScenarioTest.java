@@ -141,18 +141,18 @@ class EvidenceScenarioTest extends Scenario {
     }
 
     @Test
-void runningCopiesWaitForEveryAssignedCopyAfterALossOfMetadata() {
-long seqNo = indexDocument("a").getSeqNo(0);
-stopAndAwaitRemoval(replicaA);
-controller.commitCommand(new Command.AcceptMetadataLoss(1));
-assertNoPromotion();
+    void runningCopiesWaitForEveryAssignedCopyAfterALossOfMetadata() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        stopAndAwaitRemoval(replicaA);
+        controller.commitCommand(new Command.AcceptMetadataLoss(1));
+        assertNoPromotion();
 
-replicaA.startProcess();
-cluster.runUntil("a copy is promoted", () -> getShard().primaryNode() != null);
-assertSeqNoOnAllCopies("a", seqNo);
-}
+        replicaA.startProcess();
+        cluster.runUntil("a copy is promoted", () -> getShard().primaryNode() != null);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
 
-/** Returns the sequence number of an acknowledged write that the image lacks. */
+    /** Returns the sequence number of an acknowledged write that the image lacks. */
     private long rebootWithImageOnReplicaA() {
         replicaA.setWithholdingLogPositions(true);
         Runnable restoreImage = replicaA.captureDiskImage();

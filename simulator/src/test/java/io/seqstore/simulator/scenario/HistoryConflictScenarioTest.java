@@ -65,18 +65,41 @@ class HistoryConflictScenarioTest extends Scenario {
         assertThat(getShard().conflictNode()).isEqualTo(replicaB.getName());
     }
 
+    @Test
+    void imageIsNotPromotedIfARunningCopyHasAHigherCheckpoint() {
+        indexDocument("a");
+        saveUndetectableImage();
+        long seqNo = indexDocument("a").getSeqNo(0);
+        loseEveryCandidate();
+        replicaB.startProcess();
+        scheduler.runFor(1_000);
+        long term = getShard().primaryTerm();
+        List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
+        scheduler.runFor(5_000);
+
+        assertThat(getShard().conflictNode()).isEqualTo(replicaB.getName());
+        assertThat(getShard().primaryTerm()).isEqualTo(term);
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
     private void saveUndetectableImage() {
         replicaA.saveDiskImage();
         replicaA.setWithholdingLogPositions(true);
     }
 
-    private void promoteImageWithoutReplicaB() {
+    private void loseEveryCandidate() {
         scheduler.runFor(1_000);
         stopAndAwaitRemoval(replicaB);
         cluster.getModel(shardId).abandonHistory();
         cluster.getNodes().forEach(SimulatedNode::cutPower);
         replicaA.restoreDiskImage(false);
         primary.eraseDisk();
+        waitUntilAbsent(primary, replicaA);
+    }
+
+    private void promoteImageWithoutReplicaB() {
+        loseEveryCandidate();
         List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
         scheduler.runFor(5_000);
         assertThat(getStatus(replicaA).primary()).isTrue();

@@ -60,7 +60,9 @@ class PromotionIT {
     }
 
     /** With the controllers stopped, no heartbeat records a position beyond the image, however long the writes take. */
-    @ParameterizedTest(name = "rebooted={0}") @ValueSource(booleans = {false, true}) void imageFromATimeWithoutAQuorumWaitsForTheIntactCopies(boolean rebooted) throws Exception {
+    @ParameterizedTest(name = "rebooted={0}")
+    @ValueSource(booleans = {false, true})
+    void imageFromATimeWithoutAQuorumWaitsForTheIntactCopies(boolean rebooted) throws Exception {
         cluster.killNodes(controllers);
         Path image = takeImage(replicaA);
         index.appendDocuments(1_000);

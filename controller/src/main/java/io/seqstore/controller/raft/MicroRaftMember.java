@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -76,6 +77,9 @@ public final class MicroRaftMember implements Raft {
     private final Map<String, NodeAddress> addressOverrides = new HashMap<>();
     private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
     private volatile List<NodeAddress> voters;
+    /** Is updated before each message, and read without the event loop, so that no read waits for an fsync. */
+    private volatile @Nullable MemberStatus publishedStatus;
+
     private volatile boolean leaderKnown;
     private volatile long witnessedIndex;
     private @Nullable Session session;
@@ -108,8 +112,10 @@ public final class MicroRaftMember implements Raft {
         ports.messenger()
                 .registerHandler(
                         MessageTypes.RAFT_MEMBER_STATUS,
-                        (_, _) -> callSession(
-                                current -> completedFuture(getStatus(current).encode())));
+                        (_, _) -> {
+ MemberStatus status = publishedStatus;
+ return status == null ? CompletableFuture.failedFuture(createUnavailableError("its Raft directory is not open")) : completedFuture(status.encode());
+ });
         loop.scheduleRepeated(MicroRaftScheduler.TICK_MILLIS, this::runTick);
         return started;
     }
@@ -129,20 +135,18 @@ public final class MicroRaftMember implements Raft {
 
     @Override
     public CompletableFuture<?> appendEntry(long term, byte[] payload) {
-        return callLeader(node -> {
-            requireLeaderTerm(term);
-            return node.replicate(payload);
-        });
+        return callLeader(node -> term == leaderTerm ? node.replicate(payload) : CompletableFuture.failedFuture(createUnavailableError("it does not lead term=" + term)));
     }
 
     /** A voter that is still in {@code term} has elected no later leader, unless it has lost its vote. */
     @Override
     public CompletableFuture<?> confirmLeadership(long term) {
-        return callLeader(_ -> {
-            requireLeaderTerm(term);
-            return waitForStatuses(
-                    getOtherVoters(), voters.size() / 2, status -> status.term() == term && status.isCurrent());
-        });
+        MemberStatus ownStatus = publishedStatus;
+        if (ownStatus == null || !ownStatus.leader() || ownStatus.term() != term) {
+            return CompletableFuture.failedFuture(createUnavailableError("it does not lead term=" + term));
+        }
+        List<NodeAddress> others = getOtherVoters();
+        return waitForStatuses(others, (others.size() + 1) / 2, Runnable::run, status -> status.term() == term && status.isCurrent());
     }
 
     @Override
@@ -162,7 +166,7 @@ public final class MicroRaftMember implements Raft {
             CompletableFuture<?> change;
             if (added.isPresent()) {
                 // The change takes effect at once, so a voter whose gate has not opened could cost the quorum.
-                change = waitForStatuses(List.of(added.get()), 1, status -> status.term() > 0)
+                change = waitForStatuses(List.of(added.get()), 1, loop, status -> status.term() > 0)
                         .thenCompose(_ -> {
                             addressOverrides.put(added.get().name(), added.get());
                             return changeVoter(added.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
@@ -206,7 +210,7 @@ public final class MicroRaftMember implements Raft {
     @Override
     public CompletableFuture<Map<String, MemberStatus>> fetchStatuses() {
         Map<String, MemberStatus> statuses = new TreeMap<>();
-        return requestStatuses(voters, (voter, status) -> statuses.put(voter.name(), status))
+        return requestStatuses(voters, loop, (voter, status) -> statuses.put(voter.name(), status))
                 .thenApply(_ -> statuses);
     }
 
@@ -261,6 +265,7 @@ public final class MicroRaftMember implements Raft {
     private void closeSession() {
         Session closed = session;
         session = null;
+        publishedStatus = null;
         leaderKnown = false;
         updateLeaderTerm(0);
         if (closed != null && closed.node != null) {
@@ -277,7 +282,7 @@ public final class MicroRaftMember implements Raft {
         }
         if (ports.directory().getState() != DirectoryState.CURRENT
                 && current.elapsedMillis % STATUS_INTERVAL_MILLIS == 0) {
-            requestStatuses(resolveVoters(current.gate.findPeers(getStatus(current))), current.gate::recordStatus);
+            requestStatuses(resolveVoters(current.gate.findPeers(getStatus(current))), loop, current.gate::recordStatus);
         }
         current.elapsedMillis += MicroRaftScheduler.TICK_MILLIS;
         if (current.node != null) {
@@ -341,7 +346,12 @@ public final class MicroRaftMember implements Raft {
             node.getNode().takeSnapshot();
             if (!node.runTasks()) {
                 return false;
-            }
+            } else if (current.store.hasManyLargeEntries()) {
+// MicroRaft keeps a fixed number of compacted entries in memory, whatever their size. A new node has none.
+closeSession();
+loop.execute(this::openDirectory);
+return true;
+}
         }
         if (!verified
                 && current.isCaughtUp()
@@ -362,13 +372,14 @@ public final class MicroRaftMember implements Raft {
     private void updateLeaderTerm(long term) {
         if (term != leaderTerm) {
             leaderTerm = term;
+            loop.publishStatus();
             stateMachine.changeLeaderTerm(term);
         }
     }
 
     /** The successor is the voter that answers first. */
     private CompletableFuture<Ordered<Object>> transferLeadership(RaftNode node) {
-        return waitForStatuses(getOtherVoters(), 1, MemberStatus::isCurrent)
+        return waitForStatuses(getOtherVoters(), 1, loop, MemberStatus::isCurrent)
                 .thenCompose(successor -> node.transferLeadership(new Voter(successor)));
     }
 
@@ -379,11 +390,11 @@ public final class MicroRaftMember implements Raft {
 
     /** Completes with the last of the first {@code count} members that answer with a status that meets {@code condition}. */
     private CompletableFuture<NodeAddress> waitForStatuses(
-            List<NodeAddress> members, int count, Predicate<MemberStatus> condition) {
+            List<NodeAddress> members, int count, Executor executor, Predicate<MemberStatus> condition) {
         CompletableFuture<NodeAddress> result =
                 count == 0 ? completedFuture(settings.localAddress()) : new CompletableFuture<>();
         AtomicInteger missingCount = new AtomicInteger(count);
-        requestStatuses(members, (member, status) -> {
+        requestStatuses(members, executor, (member, status) -> {
                     if (condition.test(status) && missingCount.decrementAndGet() == 0) {
                         result.complete(member);
                     }
@@ -397,9 +408,9 @@ public final class MicroRaftMember implements Raft {
         return result;
     }
 
-    /** Passes each answer to {@code consumer} on the event loop, and completes when every request has ended. */
+    /** Passes each answer to {@code consumer} on {@code executor}, and completes when every request has ended. */
     private CompletableFuture<?> requestStatuses(
-            List<NodeAddress> members, BiConsumer<NodeAddress, MemberStatus> consumer) {
+            List<NodeAddress> members, Executor executor, BiConsumer<NodeAddress, MemberStatus> consumer) {
         return CompletableFuture.allOf(members.stream()
                 .map(member -> ports.messenger()
                         .request(member, MessageTypes.RAFT_MEMBER_STATUS, new WireWriter(0), STATUS_TIMEOUT)
@@ -410,7 +421,7 @@ public final class MicroRaftMember implements Raft {
                                     }
                                     return member;
                                 },
-                                loop))
+                                executor))
                 .toArray(CompletableFuture[]::new));
     }
 
@@ -464,12 +475,6 @@ public final class MicroRaftMember implements Raft {
                 : call.apply(current.node.getNode()));
     }
 
-    private void requireLeaderTerm(long term) {
-        if (term != leaderTerm) {
-            throw createUnavailableError("it does not lead term=" + term);
-        }
-    }
-
     private StoreException createUnavailableError(String reason) {
         return Raft.createUnavailableError(nodeName, reason);
     }
@@ -501,6 +506,11 @@ public final class MicroRaftMember implements Raft {
         }
 
         @Override
+        public void publishStatus() {
+            publishedStatus = session == null ? null : getStatus(session);
+        }
+
+        @Override
         public void restartNode(long minimumTerm) {
             Session current = requireNonNull(session);
             current.stateMachine.restoreSnapshot();
@@ -513,6 +523,7 @@ public final class MicroRaftMember implements Raft {
             } finally {
                 if (session != null) {
                     advanceSession(session);
+                    publishStatus();
                 }
             }
         }

@@ -34,7 +34,6 @@ final class MicroRaftNode implements Transport {
     private static final int ELECTION_ATTEMPT_COUNT = 20;
     private static final long ELECTION_RETRY_MILLIS = 10;
     private static final int PRE_VOTE_TICKS = 4;
-    private static final int LARGE_REQUEST_BYTES = 64 << 10;
     private static final Duration LARGE_REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     /** The member's part. */
@@ -45,6 +44,9 @@ final class MicroRaftNode implements Transport {
         NodeAddress resolveAddress(NodeAddress address);
 
         boolean acceptsCandidate(EntryId lastEntry);
+
+        /** Must precede each message. */
+        void publishStatus();
 
         /** Replaces this node by one that starts in {@code minimumTerm}. */
         void restartNode(long minimumTerm);
@@ -196,6 +198,7 @@ final class MicroRaftNode implements Transport {
             // The store keeps the failure, on which the member stops this node.
             return;
         }
+        host.publishStatus();
         NodeAddress destination = host.resolveAddress(((Voter) target).address());
         EntryId position = message instanceof AppendEntriesRequest append
                 ? new EntryId(append.getTerm(), append.getPreviousLogIndex())
@@ -203,7 +206,7 @@ final class MicroRaftNode implements Transport {
         // MicroRaft repeats a request at about every heartbeat, which would pile up copies of large entries.
         boolean repeated = position != null && position.equals(largeRequests.get(target));
         WireWriter payload = MicroRaftCodec.encodeMessage(message, repeated ? 0 : MicroRaftCodec.CHUNK_BYTES);
-        if (position == null || payload.getLength() < LARGE_REQUEST_BYTES) {
+        if (position == null || payload.getLength() < MicroRaftStore.LARGE_ENTRY_BYTES) {
             messenger.send(destination, MessageTypes.RAFT_MESSAGE, payload);
         } else {
             largeRequests.put(target, position);

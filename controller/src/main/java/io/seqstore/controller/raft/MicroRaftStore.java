@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 final class MicroRaftStore implements RaftStore {
+    static final int LARGE_ENTRY_BYTES = 64 << 10;
+
+    private static final long MAX_LARGE_ENTRY_BYTES = 64 << 20;
     private static final long MIN_COMPACTION_BYTES = 16 << 20;
 
     private final RaftDirectory directory;
@@ -37,6 +40,7 @@ final class MicroRaftStore implements RaftStore {
     private long term;
     private @Nullable String votedFor;
     private RaftLog.Snapshot snapshot;
+    private long largeEntryBytes;
     private int durableCount;
     private boolean voteChanged;
     private boolean entriesChanged;
@@ -76,6 +80,11 @@ final class MicroRaftStore implements RaftStore {
         return votersIndex > snapshotIndex
                 || (appliedIndex > snapshotIndex
                         && directory.getFileBytes() > 3L * snapshot.state().length + MIN_COMPACTION_BYTES);
+    }
+
+    /** Counts the entries since the opening, compacted or not. */
+    boolean hasManyLargeEntries() {
+        return largeEntryBytes > MAX_LARGE_ENTRY_BYTES;
     }
 
     @Nullable
@@ -137,7 +146,11 @@ final class MicroRaftStore implements RaftStore {
 
     @Override
     public void persistLogEntries(List<LogEntry> newEntries) {
-        newEntries.forEach(entry -> entries.add(MicroRaftCodec.toEntry(entry)));
+        for (LogEntry entry : newEntries) {
+            entries.add(MicroRaftCodec.toEntry(entry));
+            int length = entries.getLast().payload().length;
+            largeEntryBytes += length >= LARGE_ENTRY_BYTES ? length : 0;
+        }
         entriesChanged = true;
     }
 

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One controller's member of the Raft group. Entries and snapshots are opaque. Thread-safe: a call only queues work for
- * {@link RaftPorts#eventLoop}, on which the futures complete. They fail with status 503, and the outcome is then unknown.
+ * One controller's member of the Raft group. Entries and snapshots are opaque. Thread-safe, and no call blocks.
+ * The futures complete on any thread. They fail with status 503, and the outcome is then unknown.
  */
 public interface Raft {
     /** Called on {@link RaftPorts#eventLoop}. If a method throws, the member stops and writes nothing more. */

@@ -96,8 +96,13 @@ public final class RaftDirectory {
         for (String name : names) {
             writeFile(directory.resolve(name), bytes);
         }
+        Path mirrorPath = directory.resolve(LOG_NAMES.getLast());
+        if (names.size() == 1 && disk.exists(mirrorPath)) {
+            disk.deleteRecursively(mirrorPath);
+            disk.syncDirectory(directory);
+        }
         for (String name : disk.listNames(directory)) {
-            if (name.startsWith(MARKER_PREFIX) ? !name.equals(markerName) : LOG_NAMES.indexOf(name) >= names.size()) {
+            if (name.startsWith(MARKER_PREFIX) && !name.equals(markerName)) {
                 disk.deleteRecursively(directory.resolve(name));
             }
         }
@@ -115,8 +120,8 @@ public final class RaftDirectory {
     RaftLog readLog(List<NodeAddress> initialVoters) throws IOException {
         var emptyLog = new RaftLog(0, null, new RaftLog.Snapshot(EntryId.NONE, initialVoters, new byte[0]), List.of());
         Content best = new Content(emptyLog, 0, "", "", true);
-        Comparator<Content> order =
-                Comparator.comparingLong(Content::sequenceNumber).thenComparing(content -> !content.corrupt());
+        // Nothing is acknowledged before both copies have it, so any intact one is complete.
+        Comparator<Content> order = Comparator.comparing((Content content) -> !content.corrupt()).thenComparingLong(Content::sequenceNumber);
         for (String name : LOG_NAMES) {
             Path path = directory.resolve(name);
             if (disk.exists(path)) {

@@ -1,6 +1,7 @@
 package io.seqstore.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
@@ -95,6 +96,22 @@ class RaftDirectoryTest {
                     .usingRecursiveComparison()
                     .isEqualTo(createLog(4));
         }
+    }
+
+    @Test
+    void soleVoterPrefersAnIntactMirrorToANewerCorruptLog() throws IOException {
+        RaftLog log = new RaftLog(
+                3, "a", new RaftLog.Snapshot(EntryId.NONE, VOTERS.subList(0, 1), new byte[0]), createLog(3).entries());
+        RaftDirectory directory = openAfterReboot(disk);
+        directory.writeLog(log, DirectoryState.CURRENT);
+        disk.setFaultHook((operation, path) -> {
+            if (operation.equals("rename") && path.endsWith("log.mirror")) {
+                throw new IOException("injected failure");
+            }
+        });
+        assertThatIOException().isThrownBy(() -> directory.writeLog(log, DirectoryState.CURRENT));
+        disk.corruptByte(LOG_PATH, directory.getFileBytes() - 1);
+        assertThat(openAfterReboot(disk).readLog(VOTERS)).usingRecursiveComparison().isEqualTo(log);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.controller.raft.SimulatedGroup.Member;
+import io.seqstore.controller.port.MemoryRuntimeRecord;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -133,15 +134,53 @@ class RaftGroupTest {
         Member leader = group.waitForLeader();
         String erased = group.findFollowers().getFirst();
         group.isolateMembers(List.of(leader.name, erased));
-        group.appendEntry(leader, 8);
+        CompletableFuture<?> append = group.appendEntry(leader, 8);
         group.runFor(10);
+        leader.busyUntilMillis = group.nowMillis + 300;
         group.killMember(erased, false);
         group.getMachine(erased).disk = new MemoryDisk();
         group.blockedLinks.clear();
         group.isolateMembers(List.of(leader.name));
         group.startMember(erased);
+        group.runFor(300);
+
+        // The leader commits with one more follower. The erased one must not help the other two to replace that entry.
+        group.blockedLinks.clear();
+        group.isolateMembers(List.of(leader.name, group.findFollowers().getLast()));
+        assertThat(group.succeeds(append)).isTrue();
+        group.runFor(10_000);
+        assertThat(group.findLeader()).isNull();
+        group.blockedLinks.clear();
         group.waitUntil(() -> group.isCurrent(erased));
-        assertThat(group.findLeader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void erasedFollowerOfAnIdleLeaderCatchesUp() {
+        SimulatedGroup group = createGroup(1, 3);
+        String erased = group.findFollowers().getFirst();
+        group.killMember(erased, true);
+        group.getMachine(erased).disk = new MemoryDisk();
+        group.startMember(erased);
+        group.waitUntil(() -> group.isCurrent(erased));
+        assertThat(group.getMember(erased).appliedIndex).isPositive();
+    }
+
+    @Test
+    void termAndVoteAreDurableAtEveryStepOfAnElection() throws IOException {
+        SimulatedGroup group = createGroup(1, 3);
+        List<String> followers = group.findFollowers();
+        group.killMember(group.waitForLeader().name, true);
+        while (group.findLeader() == null) {
+            group.runFor(1);
+            for (String name : followers) {
+                RaftLog log = group.join(group.getMember(name).raft.readLog());
+                MemoryDisk disk = group.getMachine(name).disk.copyAfterPowerLoss(group.random);
+                RaftLog durable = new RaftDirectory(disk, SimulatedGroup.DATA_DIRECTORY, new MemoryRuntimeRecord(), _ -> "")
+                        .readLog(List.of());
+                assertThat(durable.term()).isEqualTo(log.term());
+                assertThat(durable.votedFor()).isEqualTo(log.votedFor());
+            }
+        }
     }
 
     @Test
@@ -180,6 +219,31 @@ class RaftGroupTest {
                         .openForRead(SimulatedGroup.DATA_DIRECTORY.resolve("raft/log"))
                         .getSize())
                 .isLessThan(16 << 20);
+    }
+
+    @Test
+    void largeEntriesDoNotAccumulateInMemory() {
+        SimulatedGroup group = createGroup(1, 3);
+        group.snapshotInterval = RaftSettings.DEFAULT_SNAPSHOT_INTERVAL;
+        group.machines.keySet().forEach(name -> group.killMember(name, false));
+        List.of("a", "b").forEach(group::startMember);
+        for (int round = 0; round < 50; round++) {
+            group.commitEntry(2 << 20);
+        }
+        group.runFor(10_000);
+        System.gc();
+        assertThat(group.getMember("b").appliedPayloads.stream().filter(payload -> !payload.refersTo(null)))
+                .hasSizeLessThan(40);
+    }
+
+    @Test
+    void readsDoNotWaitForAnFsync() {
+        SimulatedGroup group = createGroup(1, 3);
+        Member leader = group.waitForLeader();
+        group.machines.values().forEach(machine -> machine.member.busyUntilMillis = group.nowMillis + 400);
+        long startMillis = group.nowMillis;
+        group.join(group.confirmLeadership(leader));
+        assertThat(group.nowMillis - startMillis).isLessThan(10);
     }
 
     @Test

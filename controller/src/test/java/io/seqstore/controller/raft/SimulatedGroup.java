@@ -9,12 +9,15 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
 import io.seqstore.controller.port.Messenger;
+import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.ArrayList;
+import java.lang.ref.WeakReference;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -250,6 +253,7 @@ final class SimulatedGroup {
         final String name;
         final RaftDirectory directory;
         final Raft raft;
+        final List<WeakReference<byte[]>> appliedPayloads = new ArrayList<>();
         long leaderTerm;
         long appliedIndex;
         long busyUntilMillis;
@@ -299,7 +303,7 @@ final class SimulatedGroup {
 
         @Override
         public void send(NodeAddress destination, int messageType, WireWriter payload) {
-            transmit(destination.name(), payload, receiver -> receiver.handleMessage(this, messageType, payload));
+            transmit(destination.name(), payload, messageType == MessageTypes.RAFT_MESSAGE, receiver -> receiver.handleMessage(this, messageType, payload));
         }
 
         @Override
@@ -307,12 +311,8 @@ final class SimulatedGroup {
                 NodeAddress destination, int messageType, WireWriter payload, Duration timeout) {
             CompletableFuture<WireReader> result = new CompletableFuture<>();
             scheduleEvent(timeout.toMillis(), () -> result.completeExceptionally(new IOException("timeout")));
-            transmit(
-                    destination.name(),
-                    payload,
-                    receiver -> receiver.handleMessage(this, messageType, payload)
-                            .thenAccept(response ->
-                                    receiver.transmit(name, response, _ -> result.complete(response.toReader()))));
+            transmit(destination.name(), payload, messageType == MessageTypes.RAFT_MESSAGE, receiver -> receiver.handleMessage(this, messageType, payload)
+                            .thenAccept(response -> receiver.transmit(name, response, messageType == MessageTypes.RAFT_MESSAGE, _ -> result.complete(response.toReader()))));
             return result;
         }
 
@@ -324,6 +324,7 @@ final class SimulatedGroup {
             verify(index == appliedIndex + 1, name + " applied index=" + index + " after index=" + appliedIndex);
             if (payload.length > 0) {
                 appliedIds.add(new WireReader(payload).readLong());
+appliedPayloads.add(new WeakReference<>(payload));
             }
             setState(index, checksum * 1_000_003 + Arrays.hashCode(payload));
         }
@@ -384,7 +385,7 @@ final class SimulatedGroup {
         }
 
         /** A link keeps the order of its messages, which reach only the process that ran when they were sent. */
-        private void transmit(String receiverName, WireWriter payload, Consumer<Member> delivery) {
+        private void transmit(String receiverName, WireWriter payload, boolean afterFsync, Consumer<Member> delivery) {
             String link = name + receiverName;
             Member receiver = getMember(receiverName);
             if (machine.member != this
@@ -395,7 +396,7 @@ final class SimulatedGroup {
             }
             sentBytes += payload.getLength();
             long timeMillis = deliveryTimesMillis.merge(
-                    link, nowMillis + getBusyMillis() + random.nextInt(1 + maxDelayMillis), Math::max);
+                    link, nowMillis + (afterFsync ? getBusyMillis() : 0) + random.nextInt(1 + maxDelayMillis), Math::max);
             scheduleEvent(timeMillis - nowMillis, () -> {
                 if (getMember(receiverName) == receiver) {
                     delivery.accept(receiver);

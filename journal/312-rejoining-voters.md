@@ -1,0 +1,33 @@
+# Rejoining with a replaced disk
+
+A controller that may have lost data still waits for the others before it takes part (031); random faults found five ways in which that rule lost an entry or blocked.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Rejoin as a non-voter under a new id | Not built. Removing the old id needs a quorum, so it cannot serve a reboot of all controllers or the loss of most disks, and the gate would stay beside it. With one of three replaced and another down, the cluster also stops sooner. |
+| Start the library only once the gate opens, in the others' highest term and with its vote cast | Chosen. The only filter on messages is the candidate's last entry. |
+
+## What the simulation found
+
+Seeds are those of the test at the time.
+
+| Seed | Failure | Rule now |
+|---|---|---|
+| 2, 50 | A member waited for ever for a voter that had been removed | It uses the voters of the most advanced log that answers. A snapshot follows each change, so that it is known to be committed. |
+| 6987 | That rule trusted a lagging voter's list, which lacked the holder of an entry | If the directory is replaced or `cluster.controllers` has changed, every configured voter that the list lacks must answer, unless a leader does |
+| 727, 7967 | An image from when the controller was alone elected itself | The same; and a member that is behind has no timeouts and takes the others' first voters |
+| 7713 | Of five voters, an erased one counted an undetected image among its "three intact" | A replaced member counts only verified directories |
+| 6037 | Of four voters, the silent one was a leader that still counted the lost acknowledgment | A member that has not heard from all must hear from a leader, unless all were rebooted |
+
+The last two, and the self-election, follow from the rule of 0.1.0 too.
+
+## What remains
+
+Both need five or more voters, and a member that opens without an answer from all. A node's witness still stops a log that lacks an entry that the node has seen.
+
+- After a reboot, two undetected images and one absent controller can hide an entry. Counting only verified directories would need an operator after
+  every site-wide power loss from which one of five does not return. The random test restores one image at a time.
+- The silent voter may be a candidate that holds the lost vote, paused across the whole restart, and resume in the very term in which another is elected;
+  or a paused leader with an image's lost acknowledgment, while the other three reboot. No seed has reached these. Closing them needs crash vectors in every response.

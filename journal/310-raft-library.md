@@ -29,7 +29,7 @@ expire, which Raft tolerates anyway. It forges none. The table still depends on 
 |---|---|---|
 | Timeouts are whole seconds, with 100 ms of noise | Reading | Its clock runs 8 times faster, and the scheduler adds jitter |
 | No call starts an election | Reading | Timeouts expire every 10 ms after the leader's connection closes |
-| Simultaneous pre-votes split the vote: 1,825 ms to replace a stalled leader | Simulation | The more advanced candidate takes precedence for 100 ms. A vote-free window of that length can still occur with five voters (99 ms seen) |
+| Simultaneous pre-votes split the vote: 1,825 ms to replace a stalled leader | Simulation | The more advanced candidate takes precedence for 100 ms. With five voters, two can yield to each other once (99 ms seen) |
 | An even group commits on half of its voters. A deposed leader with an uncommitted removal can then be elected without a committed entry | Reading | It sees an acknowledgment only once a majority has the index |
 | Its linearizable query has the same quorum | Reading | Reads ask a majority for their term, off the Raft thread |
 | A pre-candidate never adopts a higher term, so the only electable voter was refused for ever | Seed 2668 | The node restarts in that term |

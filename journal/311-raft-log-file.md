@@ -19,3 +19,6 @@ snapshot that is copied over the directory counts as a block-level image.
 
 The first rule chose the copy of a sole controller's log with the higher sequence number. Seed 891 failed a rewrite between the two copies, and then
 corrupted the new one, whose short prefix won. An intact copy now always wins.
+
+In seed 23352 a write that removed uncommitted entries failed before the record in `path.runtime` followed, so an intact directory looked old.
+The record is now lowered first.

@@ -109,13 +109,12 @@ public final class MicroRaftMember implements Raft {
                             }
                             return completedFuture(new WireWriter(0));
                         }));
-        ports.messenger()
-                .registerHandler(
-                        MessageTypes.RAFT_MEMBER_STATUS,
-                        (_, _) -> {
- MemberStatus status = publishedStatus;
- return status == null ? CompletableFuture.failedFuture(createUnavailableError("its Raft directory is not open")) : completedFuture(status.encode());
- });
+        ports.messenger().registerHandler(MessageTypes.RAFT_MEMBER_STATUS, (_, _) -> {
+            MemberStatus status = publishedStatus;
+            return status == null
+                    ? CompletableFuture.failedFuture(createUnavailableError("its Raft directory is not open"))
+                    : completedFuture(status.encode());
+        });
         loop.scheduleRepeated(MicroRaftScheduler.TICK_MILLIS, this::runTick);
         return started;
     }
@@ -135,7 +134,9 @@ public final class MicroRaftMember implements Raft {
 
     @Override
     public CompletableFuture<?> appendEntry(long term, byte[] payload) {
-        return callLeader(node -> term == leaderTerm ? node.replicate(payload) : CompletableFuture.failedFuture(createUnavailableError("it does not lead term=" + term)));
+        return callLeader(node -> term == leaderTerm
+                ? node.replicate(payload)
+                : CompletableFuture.failedFuture(createUnavailableError("it does not lead term=" + term)));
     }
 
     /** A voter that is still in {@code term} has elected no later leader, unless it has lost its vote. */
@@ -146,7 +147,8 @@ public final class MicroRaftMember implements Raft {
             return CompletableFuture.failedFuture(createUnavailableError("it does not lead term=" + term));
         }
         List<NodeAddress> others = getOtherVoters();
-        return waitForStatuses(others, (others.size() + 1) / 2, Runnable::run, status -> status.term() == term && status.isCurrent());
+        return waitForStatuses(
+                others, (others.size() + 1) / 2, Runnable::run, status -> status.term() == term && status.isCurrent());
     }
 
     @Override
@@ -282,7 +284,8 @@ public final class MicroRaftMember implements Raft {
         }
         if (ports.directory().getState() != DirectoryState.CURRENT
                 && current.elapsedMillis % STATUS_INTERVAL_MILLIS == 0) {
-            requestStatuses(resolveVoters(current.gate.findPeers(getStatus(current))), loop, current.gate::recordStatus);
+            requestStatuses(
+                    resolveVoters(current.gate.findPeers(getStatus(current))), loop, current.gate::recordStatus);
         }
         current.elapsedMillis += MicroRaftScheduler.TICK_MILLIS;
         if (current.node != null) {
@@ -347,11 +350,12 @@ public final class MicroRaftMember implements Raft {
             if (!node.runTasks()) {
                 return false;
             } else if (current.store.hasManyLargeEntries()) {
-// MicroRaft keeps a fixed number of compacted entries in memory, whatever their size. A new node has none.
-closeSession();
-loop.execute(this::openDirectory);
-return true;
-}
+                // MicroRaft keeps a fixed number of compacted entries in memory, whatever their size. A new node has
+                // none.
+                closeSession();
+                loop.execute(this::openDirectory);
+                return true;
+            }
         }
         if (!verified
                 && current.isCaughtUp()

@@ -50,6 +50,8 @@ public final class RaftDirectory {
     private DirectoryState state = DirectoryState.REPLACED;
     private String configuration = "";
     private String recordedConfiguration = "";
+    private long recordedTerm;
+    private EntryId recordedEntry = EntryId.NONE;
     private long sequenceNumber;
     private long fileBytes;
     private int fileCount;
@@ -77,6 +79,7 @@ public final class RaftDirectory {
 
     /** Atomically and durably replaces the log, and sets what is known about its completeness. */
     public void writeLog(RaftLog log, DirectoryState newState) throws IOException {
+        lowerProgress(log);
         disk.createDirectories(directory);
         for (Map.Entry<Path, byte[]> file : corruptFiles.entrySet()) {
             writeFile(file.getKey(), file.getValue());
@@ -110,7 +113,7 @@ public final class RaftDirectory {
         sequenceNumber = newSequenceNumber;
         fileBytes = bytes.length;
         fileCount = names.size();
-        recordProgress(log);
+        recordProgress(log.term(), log.getLastEntry());
     }
 
     /**
@@ -121,7 +124,8 @@ public final class RaftDirectory {
         var emptyLog = new RaftLog(0, null, new RaftLog.Snapshot(EntryId.NONE, initialVoters, new byte[0]), List.of());
         Content best = new Content(emptyLog, 0, "", "", true);
         // Nothing is acknowledged before both copies have it, so any intact one is complete.
-        Comparator<Content> order = Comparator.comparing((Content content) -> !content.corrupt()).thenComparingLong(Content::sequenceNumber);
+        Comparator<Content> order = Comparator.comparing((Content content) -> !content.corrupt())
+                .thenComparingLong(Content::sequenceNumber);
         for (String name : LOG_NAMES) {
             Path path = directory.resolve(name);
             if (disk.exists(path)) {
@@ -129,6 +133,7 @@ public final class RaftDirectory {
                 best = order.compare(content, best) > 0 ? content : best;
             }
         }
+        recordedEntry = EntryId.NONE;
         sequenceNumber = best.sequenceNumber();
         configuration =
                 initialVoters.stream().map(NodeAddress::name).sorted().toList().toString();
@@ -146,6 +151,7 @@ public final class RaftDirectory {
             writeLog(log, state);
             return;
         }
+        lowerProgress(log);
         byte[] frame =
                 RaftLogFormat.encodeFrame(log, durableCount, log.entries().size());
         for (String name : LOG_NAMES.subList(0, fileCount)) {
@@ -156,7 +162,7 @@ public final class RaftDirectory {
         }
         fileBytes += frame.length;
         sequenceNumber++;
-        recordProgress(log);
+        recordProgress(log.term(), log.getLastEntry());
     }
 
     DirectoryState getState() {
@@ -222,13 +228,19 @@ public final class RaftDirectory {
         return markerName + " " + identifier.readIdentity(directory.resolve(markerName));
     }
 
-    private void recordProgress(RaftLog log) {
+    /** A crash after a write that removes entries must not make the directory look old. */
+    private void lowerProgress(RaftLog log) {
+        if (log.getLastEntry().compareTo(recordedEntry) < 0) {
+            recordProgress(recordedTerm, log.getLastEntry());
+        }
+    }
+
+    private void recordProgress(long term, EntryId lastEntry) {
         if (state == DirectoryState.CURRENT) {
-            EntryId lastEntry = log.getLastEntry();
-            progressRecord.writeRecord(new WireWriter()
-                    .writeLong(log.term())
-                    .writeLong(lastEntry.term())
-                    .writeLong(lastEntry.index()));
+            recordedTerm = term;
+            recordedEntry = lastEntry;
+            progressRecord.writeRecord(
+                    new WireWriter().writeLong(term).writeLong(lastEntry.term()).writeLong(lastEntry.index()));
         }
     }
 

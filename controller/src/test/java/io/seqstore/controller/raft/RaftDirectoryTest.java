@@ -101,7 +101,10 @@ class RaftDirectoryTest {
     @Test
     void soleVoterPrefersAnIntactMirrorToANewerCorruptLog() throws IOException {
         RaftLog log = new RaftLog(
-                3, "a", new RaftLog.Snapshot(EntryId.NONE, VOTERS.subList(0, 1), new byte[0]), createLog(3).entries());
+                3,
+                "a",
+                new RaftLog.Snapshot(EntryId.NONE, VOTERS.subList(0, 1), new byte[0]),
+                createLog(3).entries());
         RaftDirectory directory = openAfterReboot(disk);
         directory.writeLog(log, DirectoryState.CURRENT);
         disk.setFaultHook((operation, path) -> {
@@ -111,7 +114,25 @@ class RaftDirectoryTest {
         });
         assertThatIOException().isThrownBy(() -> directory.writeLog(log, DirectoryState.CURRENT));
         disk.corruptByte(LOG_PATH, directory.getFileBytes() - 1);
-        assertThat(openAfterReboot(disk).readLog(VOTERS)).usingRecursiveComparison().isEqualTo(log);
+        assertThat(openAfterReboot(disk).readLog(VOTERS))
+                .usingRecursiveComparison()
+                .isEqualTo(log);
+    }
+
+    @Test
+    void crashDuringATruncationLeavesTheDirectoryCurrent() throws IOException {
+        var directory = new RaftDirectory(disk, DATA_DIRECTORY, new MemoryRuntimeRecord(), _ -> "");
+        RaftLog log = createLog(3);
+        directory.writeLog(log, DirectoryState.CURRENT);
+        disk.setFaultHook((operation, _) -> {
+            if (operation.equals("sync")) {
+                throw new IOException("injected failure");
+            }
+        });
+        assertThatIOException()
+                .isThrownBy(() -> directory.appendChanges(new RaftLog(4, null, log.snapshot(), List.of()), 0));
+        assertThat(directory.readLog(VOTERS).entries()).isEmpty();
+        assertThat(directory.getState()).isEqualTo(DirectoryState.CURRENT);
     }
 
     @Test

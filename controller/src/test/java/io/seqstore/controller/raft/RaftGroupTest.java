@@ -3,8 +3,8 @@ package io.seqstore.controller.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.NodeAddress;
-import io.seqstore.controller.raft.SimulatedGroup.Member;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
+import io.seqstore.controller.raft.SimulatedGroup.Member;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -175,7 +175,8 @@ class RaftGroupTest {
             for (String name : followers) {
                 RaftLog log = group.join(group.getMember(name).raft.readLog());
                 MemoryDisk disk = group.getMachine(name).disk.copyAfterPowerLoss(group.random);
-                RaftLog durable = new RaftDirectory(disk, SimulatedGroup.DATA_DIRECTORY, new MemoryRuntimeRecord(), _ -> "")
+                RaftLog durable = new RaftDirectory(
+                                disk, SimulatedGroup.DATA_DIRECTORY, new MemoryRuntimeRecord(), _ -> "")
                         .readLog(List.of());
                 assertThat(durable.term()).isEqualTo(log.term());
                 assertThat(durable.votedFor()).isEqualTo(log.votedFor());

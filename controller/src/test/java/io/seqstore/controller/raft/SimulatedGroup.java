@@ -12,12 +12,12 @@ import io.seqstore.controller.port.Messenger;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.ArrayList;
-import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -303,7 +303,11 @@ final class SimulatedGroup {
 
         @Override
         public void send(NodeAddress destination, int messageType, WireWriter payload) {
-            transmit(destination.name(), payload, messageType == MessageTypes.RAFT_MESSAGE, receiver -> receiver.handleMessage(this, messageType, payload));
+            transmit(
+                    destination.name(),
+                    payload,
+                    messageType == MessageTypes.RAFT_MESSAGE,
+                    receiver -> receiver.handleMessage(this, messageType, payload));
         }
 
         @Override
@@ -311,8 +315,16 @@ final class SimulatedGroup {
                 NodeAddress destination, int messageType, WireWriter payload, Duration timeout) {
             CompletableFuture<WireReader> result = new CompletableFuture<>();
             scheduleEvent(timeout.toMillis(), () -> result.completeExceptionally(new IOException("timeout")));
-            transmit(destination.name(), payload, messageType == MessageTypes.RAFT_MESSAGE, receiver -> receiver.handleMessage(this, messageType, payload)
-                            .thenAccept(response -> receiver.transmit(name, response, messageType == MessageTypes.RAFT_MESSAGE, _ -> result.complete(response.toReader()))));
+            transmit(
+                    destination.name(),
+                    payload,
+                    messageType == MessageTypes.RAFT_MESSAGE,
+                    receiver -> receiver.handleMessage(this, messageType, payload)
+                            .thenAccept(response -> receiver.transmit(
+                                    name,
+                                    response,
+                                    messageType == MessageTypes.RAFT_MESSAGE,
+                                    _ -> result.complete(response.toReader()))));
             return result;
         }
 
@@ -324,7 +336,7 @@ final class SimulatedGroup {
             verify(index == appliedIndex + 1, name + " applied index=" + index + " after index=" + appliedIndex);
             if (payload.length > 0) {
                 appliedIds.add(new WireReader(payload).readLong());
-appliedPayloads.add(new WeakReference<>(payload));
+                appliedPayloads.add(new WeakReference<>(payload));
             }
             setState(index, checksum * 1_000_003 + Arrays.hashCode(payload));
         }
@@ -396,7 +408,9 @@ appliedPayloads.add(new WeakReference<>(payload));
             }
             sentBytes += payload.getLength();
             long timeMillis = deliveryTimesMillis.merge(
-                    link, nowMillis + (afterFsync ? getBusyMillis() : 0) + random.nextInt(1 + maxDelayMillis), Math::max);
+                    link,
+                    nowMillis + (afterFsync ? getBusyMillis() : 0) + random.nextInt(1 + maxDelayMillis),
+                    Math::max);
             scheduleEvent(timeMillis - nowMillis, () -> {
                 if (getMember(receiverName) == receiver) {
                     delivery.accept(receiver);

@@ -34,7 +34,11 @@ class DirectoryOwnershipIT {
             }
             cluster.startAllNodes();
             cluster.waitForGreen();
-            assertThat(cluster.getClient().get("/logs/_doc/1").requireSuccess().at("/_source/value").asText())
+            assertThat(cluster.getClient()
+                            .get("/logs/_doc/1")
+                            .requireSuccess()
+                            .at("/_source/value")
+                            .asText())
                     .isEqualTo("kept");
         }
     }

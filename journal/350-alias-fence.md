@@ -45,6 +45,11 @@ A quarter of the seeds move aliases under the usual faults (`AliasMoves`).
 | A retry of a stored write is refused | Seed 5 |
 | A shard without a primary counts as confirmed | Nothing in 10,000 seeds, and a scenario could not reach the state: the controller keeps naming a primary that may be serving. The check stays, so that the fence does not depend on that policy. |
 
+The first version passed 1,000 seeds and failed about 1 in 150,000. A deposed primary, which can acknowledge nothing, still stamped a write that began after
+the move and sent it to one replica. That replica was promoted later, and answered the retry from its history with 201. A primary now answers a stale
+write that it holds from an earlier term with 503 and an unknown outcome. Waiting for a barrier on every shard before acknowledging the move would avoid
+that 503, but needs a new request per shard for a case that takes a failover during a move.
+
 ## Copy counts
 
 `_shards.successful` came from the coordinator's metadata, and was wrong whenever that was old. The primary now puts both counts into its results.

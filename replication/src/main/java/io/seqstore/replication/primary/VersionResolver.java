@@ -46,6 +46,7 @@ final class VersionResolver {
     private final SourceReader historyReader = new SourceReader();
     private boolean executedBefore;
     private boolean isFenced;
+    private boolean isAliasStale;
     private long updatedSourceBytes;
     private long observedSeqNo = -1;
 
@@ -69,7 +70,8 @@ final class VersionResolver {
         CopyLog log = copy.getLog();
         long mappingVersion = copy.getIndex().getMappingVersion();
         long heldSeqNo = log.findRequest(request.getRequestId());
-        boolean isFenced = heldSeqNo < 0 && AliasFence.isStale(request, copy.getIndex());
+        boolean isAliasStale = AliasFence.isStale(request, copy.getIndex());
+        boolean isFenced = isAliasStale && heldSeqNo < 0;
         if (heldSeqNo < 0 && !isFenced && request.hasOnlyGeneratedIds()) {
             long firstSeqNo = log.getMaxSeqNo() + 1;
             return new Resolution(
@@ -80,6 +82,7 @@ final class VersionResolver {
         }
         VersionResolver resolver = new VersionResolver(copy, retryGuard, request, attempt);
         resolver.isFenced = isFenced;
+        resolver.isAliasStale = isAliasStale;
         if (heldSeqNo >= 0) {
             resolver.recoverResults(heldSeqNo);
         } else if (attempt.followsUncertainAttempt()
@@ -122,7 +125,10 @@ final class VersionResolver {
     private void recoverResult(Operation operation, long term) {
         WriteItem item = request.getItem(operation.itemIndex());
         boolean internal = item.versionType() == VersionType.INTERNAL;
-        if (item.action() == WriteAction.CREATE) {
+        if (isAliasStale && term < log.getTerm()) {
+            // A deposed primary can stamp a write after the move was acknowledged, and a later promotion can keep it.
+            failWithUnknownOutcome(operation.itemIndex(), "the primary changed while an alias of the index moved");
+        } else if (item.action() == WriteAction.CREATE) {
             setStoredResult(operation, term, false);
         } else if (item.ifSeqNo() != Operation.NO_SEQ_NO || (internal && item.action() == WriteAction.DELETE)) {
             setStoredResult(operation, term, true);

@@ -44,6 +44,11 @@ enum Mutation {
             "pendingSyncs.add(new PendingSync(appendedPosition, term, reconciledTerm, fromSeqNo, toSeqNo, -1));",
             "durableSlots.addRange(fromSeqNo, toSeqNo);"),
     ACKNOWLEDGE_WITHOUT_REPLICAS("primary/ReplicationGroup", "peer.isRequired() && !slots.isEmpty()", "false"),
+    ACKNOWLEDGE_ALIAS_WRITE_OF_EARLIER_TERM(
+            "primary/VersionResolver",
+            "isAliasStale && term < log.getTerm()",
+            "false",
+            "AliasScenarioTest#writeThatSurvivesAPromotionDuringAMoveIsNotAcknowledged"),
     NO_ALIAS_FENCE("primary/AliasFence", "request.getAliasEpoch() < getEpoch(index)", "false"),
     ALIAS_MOVE_WITHOUT_PRIMARIES(
             "primary/PrimaryConfirmation", "informedNodeFilter.apply(primaryNodes).containsAll(primaryNodes)", "true"),

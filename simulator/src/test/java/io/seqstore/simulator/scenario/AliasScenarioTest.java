@@ -19,8 +19,7 @@ class AliasScenarioTest extends Scenario {
         cluster.getNodes().forEach(this::cutOffFromController);
         assertThat(awaitResult(sendAliasWrite()).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
         waitUntilAbsent(primary, replicaA, replicaB);
-        controller.commitCommand(new Command.Transaction(
-                2, List.of(AliasFence.createEpochChange(controller.getMetadata().getIndex(shardId.indexId())))));
+        raiseEpoch();
 
         assertThat(getStatus(primary).primary()).isTrue();
         assertThat(PrimaryConfirmation.isConfirmed(controller.getMetadata(), List.of(shardId), _ -> Set.of()))
@@ -31,6 +30,28 @@ class AliasScenarioTest extends Scenario {
         waitForMetadata(primary);
         assertThat(AliasFence.isRefusal(awaitResult(sendAliasWrite()), 0)).isTrue();
         assertThat(indexDocument("direct").getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
+    }
+
+    /** The new primary cannot tell this write from one that its deposed predecessor stamped after the move was acknowledged. */
+    @Test
+    void writeThatSurvivesAPromotionDuringAMoveIsNotAcknowledged() {
+        network.blockLink(primary.getName(), replicaA.getName());
+        Reply<WriteResults> write = sendAliasWrite();
+        scheduler.runFor(15);
+        raiseEpoch();
+        promoteCopy(replicaB);
+        waitForMetadata(replicaB);
+        network.unblockAllLinks();
+
+        WriteResults results = awaitResult(write);
+
+        assertThat(results.getOutcome(0)).isEqualTo(WriteOutcome.FAILED);
+        assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
+    }
+
+    private void raiseEpoch() {
+        controller.commitCommand(new Command.Transaction(
+                2, List.of(AliasFence.createEpochChange(controller.getMetadata().getIndex(shardId.indexId())))));
     }
 
     private Reply<WriteResults> sendAliasWrite() {

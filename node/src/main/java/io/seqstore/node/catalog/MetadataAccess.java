@@ -186,6 +186,18 @@ public final class MetadataAccess {
         return false;
     }
 
+    /** Returns the other nodes that do not confirm the local metadata, the absent ones included. Blocks. */
+    public List<String> listUnconfirmedNodes() {
+        Set<String> nodeNames =
+                listPeers(_ -> true).stream().map(NodeMetadata::name).collect(Collectors.toSet());
+        Set<String> confirmedNames =
+                findNodesWithVersion(nodeNames, getMetadata().getVersion());
+        return nodeNames.stream()
+                .filter(name -> !confirmedNames.contains(name))
+                .sorted()
+                .toList();
+    }
+
     /** Returns those of {@code nodeNames} that reach {@code minimumVersion} in time. Blocks. */
     Set<String> findNodesWithVersion(Set<String> nodeNames, long minimumVersion) {
         List<NodeMetadata> nodes = getMetadata().getNodes().stream()

@@ -189,13 +189,13 @@ final class BulkParser {
             if (action == null || parser.nextToken() != JsonToken.START_OBJECT) {
                 throw createMalformedLineError(
                         "expected an object under [create], [delete], [index] or [update], found key [" + actionName
-                                + "]");
+                                + "]; a document must be on the line directly after its action");
             }
             Map<String, String> fields = new HashMap<>();
             int idOffset = readFields(parser, fields);
             skipOtherMembers(parser, actionName);
             if (parser.nextToken() != null) {
-                throw createMalformedLineError("expected the end of the line after action [" + actionName + "]");
+                throw createMalformedLineError("expected a line feed after action [" + actionName + "]");
             }
             WriteHeader header = createHeader(action, fields);
             if (header.failure() != null) {

@@ -112,7 +112,7 @@ public final class SecurityEndpoints {
                         body.has("roles")
                                 ? fields.getStrings("roles")
                                 : existing.map(User::roles).orElse(List.of()))));
-        return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("created", !existed));
+        return respondToChange(200, Json.MAPPER.createObjectNode().put("created", !existed));
     }
 
     private RestResponse putRole(RestRequest request) {
@@ -120,7 +120,7 @@ public final class SecurityEndpoints {
         boolean existed = updateEntry(ROLES, parseName(request, Role.SUPERUSER_NAME), existing -> Optional.of(role));
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putObject("role").put("created", !existed);
-        return RestResponse.ofJson(response);
+        return respondToChange(200, response);
     }
 
     private RestResponse createApiKey(RestRequest request) {
@@ -186,7 +186,7 @@ public final class SecurityEndpoints {
                     .map(id -> API_KEYS.createChange(metadata, id, null))
                     .toList();
         });
-        return RestResponse.ofJson(response);
+        return respondToChange(200, response);
     }
 
     private <T> RestResponse listEntries(
@@ -203,8 +203,16 @@ public final class SecurityEndpoints {
 
     private <T> RestResponse deleteEntry(EntryType<T> type, String name) {
         boolean existed = updateEntry(type, name, existing -> Optional.empty());
-        return RestResponse.ofJson(
+        return respondToChange(
                 existed ? 200 : 404, Json.MAPPER.createObjectNode().put("found", existed));
+    }
+
+    /** A node that is cut off serves without the controllers, so it still grants what the change has revoked. */
+    private RestResponse respondToChange(int status, ObjectNode response) {
+        metadataAccess
+                .listUnconfirmedNodes()
+                .forEach(name -> response.withArrayProperty("unconfirmed_nodes").add(name));
+        return RestResponse.ofJson(status, response);
     }
 
     /** Returns whether the entry existed. */

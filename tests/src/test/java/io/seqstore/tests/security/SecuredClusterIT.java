@@ -348,6 +348,14 @@ class SecuredClusterIT {
             Polling.waitUntil("a write is acknowledged", () -> !acknowledgedIds.isEmpty());
             for (String name : cluster.getDataNodeNames()) {
                 cluster.stopNodes(name);
+                JsonClient survivor = connectUser(name.equals("node-1") ? "node-2" : "node-1", adminCredential);
+                assertThat(Polling.retryUntilSuccess(
+                                        "a controller leads",
+                                        () -> survivor.put("/_security/role/changed", "{}")
+                                                .requireSuccess())
+                                .path("unconfirmed_nodes"))
+                        .extracting(JsonNode::asText)
+                        .containsExactly(name);
                 if (name.equals("node-3")) {
                     cluster.eraseDisk(name);
                 }

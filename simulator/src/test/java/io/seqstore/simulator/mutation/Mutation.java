@@ -407,6 +407,11 @@ enum Mutation {
             "node.oldestTrustedIncarnation(), previous.activeIncarnation",
             "node.oldestTrustedIncarnation(), 0",
             "RestartScenarioTest#imageWithRecordsThatTheDiskLostIsNotPromoted"),
+    ACCEPT_CONNECTION_FOR_ANOTHER_NODE(
+            "../transport/Handshake",
+            "!sender.name().equals(peer.receiverName)",
+            "false",
+            "ControllerScenarioTest#controllerOnAnotherControllersAddressDoesNotAnswerForIt"),
     NO_COMPARE_AND_SET("state/ShardController", "|| shard.inSyncVersion() != request.inSyncVersion()", ""),
     ADMIT_UNASSIGNED_COPY("state/CopyPlanner", "shard.withInSyncCopies(shard.inSyncCopies())", "shard");
 
@@ -432,7 +437,7 @@ enum Mutation {
     Path writeMutatedSource(Path outputDirectory) throws IOException {
         String module = className.matches("(state|server|client|raft)/.*")
                 ? "controller"
-                : className.startsWith("../storage/") ? "storage" : "replication";
+                : className.startsWith("../") ? className.split("/")[1] : "replication";
         Path sourceFile = Path.of("..", module, "src/main/java/io/seqstore", module, className + ".java");
         String regex = original.replace(" ", "")
                 .chars()

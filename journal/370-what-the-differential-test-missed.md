@@ -46,6 +46,7 @@ A first percentile test with 30,000 values passed on 0.1.0: the merge fails only
 ## Not copied from OpenSearch
 
 - Sorting over an `integer` and a `long` index puts documents without a value at the 32-bit extreme, among the other index's values; in `top_hits` it throws `ClassCastException`.
+- A `composite` over `match_all` with `after` and `missing_bucket` loses documents (seeds 101 and 103). With an `exists` query that every document matches, it gives seqstore's buckets.
 - With `min_doc_count` 0 it lists the values of deleted documents.
 - It ignores the second offset of `...Z+01`, adds the fraction of a negative `epoch_second`, and reads seven digits as a `basic_date`.
 - It rounds `9007199254740993.5` through a double before it truncates.

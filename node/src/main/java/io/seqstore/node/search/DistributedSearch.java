@@ -88,7 +88,7 @@ public final class DistributedSearch implements AutoCloseable {
     public SearchResult executePage(SearchTask task) throws IOException, InterruptedException {
         SearchSource source = SearchSource.parse(request.body(), nowMillis);
         validateSource(source);
-        SearchResult result = new SearchResult(source, request.indices(), positions, new QueryResult(source));
+        SearchResult result = new SearchResult(source, request.indices(), positions, new QueryResult(source), task);
         Page page = new Page(source, result.queryResult, task);
         SearchRequest.PointInTimeUse pointInTime = request.pointInTime();
         if (pointInTime != null) {
@@ -164,11 +164,12 @@ public final class DistributedSearch implements AutoCloseable {
         if (scrollKeepAlive != null
                 && (source.from() > 0
                         || source.size() == 0
-                        || !source.searchAfter().isEmpty())) {
+                        || !source.searchAfter().isEmpty()
+                        || source.order().collapses())) {
             throw new StoreException(
                     400,
                     "action_request_validation_exception",
-                    "a scroll does not support [from], [search_after] or a [size] of 0");
+                    "a scroll does not support [from], [search_after], [collapse] or a [size] of 0");
         }
     }
 
@@ -248,7 +249,9 @@ public final class DistributedSearch implements AutoCloseable {
                     new SearchState(knownTypes, lastHit, lastShardIndex),
                     scrollKeepAlive != null,
                     remainingTime.plus(Objects.requireNonNullElse(scrollKeepAlive, Duration.ZERO)),
-                    source.from() > 0 ? 0 : usesOneNode ? source.size() : EAGER_FETCH_HIT_COUNT);
+                    source.from() > 0 || source.order().collapses()
+                            ? 0
+                            : usesOneNode ? source.size() : EAGER_FETCH_HIT_COUNT);
         }
 
         @Override
@@ -276,27 +279,24 @@ public final class DistributedSearch implements AutoCloseable {
             return requireNonNull(contextsByShard.get(hit.shardIndex()));
         }
 
-        /** The merge keeps each node's order, so the hits to fetch are one range of each node's own list. */
+        /** Each node returns its hits in the order of the page. */
         List<BytesRef> fetchHits(List<Hit> hits, int from) throws InterruptedException {
             List<Hit> pageHits = hits.subList(Math.min(from, hits.size()), hits.size());
-            Map<RemoteContext, Long> skippedCounts =
-                    hits.stream().limit(from).collect(Collectors.groupingBy(this::getContext, Collectors.counting()));
             PendingResponses<RemoteContext> pending = new PendingResponses<>(peers, task);
-            pageHits.stream()
-                    .collect(Collectors.groupingBy(this::getContext, Collectors.counting()))
-                    .forEach((context, hitCount) -> {
-                        if (!renderedHits.containsKey(context)) {
-                            WireWriter payload = new WireWriter()
-                                    .writeLong(context.contextId())
-                                    .writeVarLong(task.getRemainingTime().toMillis())
-                                    .writeVarInt(skippedCounts
-                                            .getOrDefault(context, 0L)
-                                            .intValue())
-                                    .writeVarInt(hitCount.intValue());
-                            pending.sendRequest(
-                                    context.nodeName(), context, SearchMessage.FETCH, payload, task.getRemainingTime());
-                        }
-                    });
+            pageHits.stream().collect(Collectors.groupingBy(this::getContext)).forEach((context, contextHits) -> {
+                if (!renderedHits.containsKey(context)) {
+                    WireWriter payload = new WireWriter()
+                            .writeLong(context.contextId())
+                            .writeVarLong(task.getRemainingTime().toMillis())
+                            .writeCollection(
+                                    contextHits,
+                                    (hit, writer) -> writer.writeVarInt(hit.shardIndex())
+                                            .writeVarInt(hit.document())
+                                            .writeInt(Float.floatToRawIntBits(hit.score())));
+                    pending.sendRequest(
+                            context.nodeName(), context, SearchMessage.FETCH, payload, task.getRemainingTime());
+                }
+            });
             while (!pending.isEmpty()) {
                 PendingResponses.Exchange<RemoteContext> exchange = pending.pollResponse();
                 if (exchange != null) {

@@ -13,6 +13,7 @@ import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.fetch.HitRenderer;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.transport.InboundMessage;
 import java.io.IOException;
@@ -46,35 +47,29 @@ final class QueryHandler {
         WireReader payload = message.getPayload();
         long contextId = payload.readLong();
         SearchTask task = runner.contexts().createTask(Duration.ofMillis(payload.readVarLong()));
-        int start = payload.readVarInt();
-        int end = start + payload.readVarInt();
+        List<Hit> hits = payload.readList(reader -> new Hit(
+                reader.readVarInt(), reader.readVarInt(), Float.intBitsToFloat(reader.readInt()), new TypedValue[0]));
         SearchContext context = runner.contexts().acquireContext(contextId, task);
         runner.respondAndRelease(
                 message,
                 contextId,
                 context,
                 CompletableFuture.completedFuture(new WireWriter())
-                        .thenCompose(response -> fetchHits(
-                                context, requireNonNull(context.takePendingFetch()), start, end, task, response)));
+                        .thenCompose(response ->
+                                fetchHits(context, requireNonNull(context.takePendingFetch()), hits, task, response)));
     }
 
-    /** Renders a range of the node's hits, shards in parallel, and appends them to {@code response}. */
+    /** Renders some of the node's hits, shards in parallel, and appends them to {@code response}. */
     private CompletableFuture<WireWriter> fetchHits(
-            SearchContext context,
-            SearchContext.PendingFetch fetch,
-            int start,
-            int end,
-            SearchTask task,
-            WireWriter response) {
+            SearchContext context, SearchSource source, List<Hit> hits, SearchTask task, WireWriter response) {
 
-        List<Hit> hits = fetch.hits().subList(start, end);
         Map<Hit, byte[]> renderedHits = Collections.synchronizedMap(new IdentityHashMap<>(hits.size()));
         Collection<List<Hit>> hitsByShard =
                 hits.stream().collect(Collectors.groupingBy(Hit::shardIndex)).values();
         return Futures.collectResults(
                         hitsByShard,
                         shardHits -> CompletableFuture.runAsync(
-                                () -> renderHits(fetch.source(), shardHits, context, task, renderedHits::put),
+                                () -> renderHits(source, shardHits, context, task, renderedHits::put),
                                 runner.executor()))
                 .thenApply(_ -> {
                     hits.forEach(hit -> response.writeByteArray(requireNonNull(renderedHits.remove(hit))));
@@ -132,16 +127,16 @@ final class QueryHandler {
             QueryResult result = phase.getResult();
             result.writeTo(response);
             int hitCount = result.getHits().size();
-            SearchContext.PendingFetch fetch = new SearchContext.PendingFetch(source, result.getHits());
+
             context.isRetained = request.isScroll();
             context.setKeepAlive(request.keepAlive());
             // The body's timeout limits only the query phase.
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);
             response.writeBoolean(fetchesNow);
             if (fetchesNow) {
-                return fetchHits(context, fetch, 0, hitCount, task, response);
+                return fetchHits(context, source, result.getHits(), task, response);
             }
-            context.setPendingFetch(task, fetch);
+            context.setPendingFetch(task, source);
             return CompletableFuture.completedFuture(response);
         }
     }

@@ -2,7 +2,6 @@ package io.seqstore.node.search;
 
 import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.sort.Hit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * registry and each running request hold one reference; the views close with the last. Thread-safe.
  */
 final class SearchContext {
-    /** The hits of the last query phase, from which the fetch phase selects. */
-    record PendingFetch(SearchSource source, List<Hit> hits) {}
 
     final Map<Integer, ShardView> viewsByShardIndex;
 
@@ -30,7 +27,7 @@ final class SearchContext {
     private volatile Duration keepAlive = Duration.ZERO;
     private volatile long expiryNanos;
     private SearchTask task;
-    private @Nullable PendingFetch pendingFetch;
+    private @Nullable SearchSource pendingFetch;
     private int referenceCount = 2;
 
     SearchContext(SearchTask task, @Nullable SearchContext lender) {
@@ -82,7 +79,7 @@ final class SearchContext {
     }
 
     /** Ignores the outcome of a request that a retry has replaced, which could otherwise overwrite that of the retry. */
-    synchronized void setPendingFetch(SearchTask requestTask, PendingFetch fetch) {
+    synchronized void setPendingFetch(SearchTask requestTask, SearchSource fetch) {
         if (requestTask.equals(task)) {
             pendingFetch = fetch;
         }
@@ -92,8 +89,8 @@ final class SearchContext {
         return pendingFetch != null;
     }
 
-    synchronized @Nullable PendingFetch takePendingFetch() {
-        PendingFetch fetch = pendingFetch;
+    synchronized @Nullable SearchSource takePendingFetch() {
+        SearchSource fetch = pendingFetch;
         pendingFetch = null;
         return fetch;
     }

@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.search.aggregation.RenderContext;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
+import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.DocumentPositions;
 import io.seqstore.search.query.sort.SortValueWriter;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class SearchResult {
     private final SearchSource source;
     private final List<IndexMetadata> indices;
     private final DocumentPositions positions;
+    private final SearchTask task;
     private final long startNanos = System.nanoTime();
     final QueryResult queryResult;
     List<ShardFailure> failures = List.of();
@@ -40,7 +42,12 @@ public final class SearchResult {
     String pointInTimeId;
 
     SearchResult(
-            SearchSource source, List<IndexMetadata> indices, DocumentPositions positions, QueryResult queryResult) {
+            SearchSource source,
+            List<IndexMetadata> indices,
+            DocumentPositions positions,
+            QueryResult queryResult,
+            SearchTask task) {
+        this.task = task;
         this.source = source;
         this.indices = indices;
         this.positions = positions;
@@ -66,6 +73,9 @@ public final class SearchResult {
         }
         generator.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         generator.writeBooleanField("timed_out", failures.stream().anyMatch(ShardFailure::isTimeout));
+        if (source.terminateAfter() > 0) {
+            generator.writeBooleanField("terminated_early", queryResult.isTerminatedEarly());
+        }
         renderShards(generator);
         List<String> warnings = queryResult.getFieldTypes().listWarnings();
         if (!warnings.isEmpty()) {
@@ -99,7 +109,8 @@ public final class SearchResult {
             generator.writeObjectFieldStart("aggregations");
             queryResult
                     .getAggregations()
-                    .renderFields(new RenderContext(generator, typedKeys, queryResult.getFieldTypes(), positions));
+                    .renderResponseFields(
+                            new RenderContext(generator, typedKeys, queryResult.getFieldTypes(), positions), task);
             generator.writeEndObject();
         }
     }

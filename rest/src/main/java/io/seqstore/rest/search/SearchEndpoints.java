@@ -49,6 +49,7 @@ public final class SearchEndpoints {
                 .handleBlocking(endpoints::refreshIndices);
         new MultiSearchEndpoint(service, catalog).register(router);
         new PointInTimeEndpoints(service, catalog).register(router);
+        new TermsEnumEndpoint(service, catalog).register(router);
         new ScrollEndpoints(service, service.getScrolls()).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);
         new DeleteByQueryEndpoint(service, catalog, writeService).register(router);

@@ -2,20 +2,27 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.QueryDefinition;
 import java.util.List;
 import java.util.function.Function;
 
 /** The shard that aggregators read. */
 final class AggregationContext {
 
+    final QueryDefinition query;
     final int shardIndex;
     final Function<long[], List<StoredDocument>> documentLoader;
     private final QueryContext shard;
 
-    AggregationContext(QueryContext shard, int shardIndex, Function<long[], List<StoredDocument>> documentLoader) {
+    AggregationContext(
+            QueryContext shard,
+            QueryDefinition query,
+            int shardIndex,
+            Function<long[], List<StoredDocument>> documentLoader) {
         this.shardIndex = shardIndex;
         this.documentLoader = documentLoader;
         this.shard = shard;
+        this.query = query;
     }
 
     QueryContext getShard() {

@@ -1,14 +1,23 @@
 package io.seqstore.search.aggregation;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** One partial result for each of a group of {@link Aggregations}. Not thread-safe. */
 public final class AggregationResults {
+    private static final int TREE_BYTES_PER_JSON_BYTE = 12;
+
     private final Aggregations aggregations;
     private final AggregationResult[] results;
 
@@ -26,6 +35,29 @@ public final class AggregationResults {
     public void mergeFrom(WireReader reader, SearchTask task) {
         for (AggregationResult result : results) {
             result.mergeFrom(reader, task);
+        }
+    }
+
+    /** Writes one JSON field for each top-level aggregation, after running the pipelines. */
+    public void renderResponseFields(RenderContext context, SearchTask task) throws IOException {
+        if (!aggregations.hasPipelines()) {
+            renderFields(context);
+            return;
+        }
+        byte[] json = RawJson.renderObject(
+                task,
+                generator -> renderFields(
+                        new RenderContext(generator, context.typedKeys, context.fieldTypes, context.positions)));
+        task.reserveBytes((long) TREE_BYTES_PER_JSON_BYTE * json.length);
+        // Decimals keep their digits, because top_hits contains sources.
+        ObjectNode tree = (ObjectNode) Json.MAPPER
+                .reader()
+                .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+                .readTree(json);
+        aggregations.applyPipelines(List.of(tree), context.typedKeys, task);
+        for (Map.Entry<String, JsonNode> entry : tree.properties()) {
+            context.generator.writeObjectField(entry.getKey(), entry.getValue());
         }
     }
 

@@ -1,10 +1,16 @@
 package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.search.aggregation.pipeline.BucketPath;
+import io.seqstore.search.aggregation.pipeline.Pipeline;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.QueryParser;
+import io.seqstore.search.query.SearchTask;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,63 +19,85 @@ public final class Aggregations {
     private static final int MAX_AGGREGATION_COUNT = 256;
 
     record Entry(
-            String name, Aggregation aggregation, @Nullable JsonNode meta) {}
+            String name, Aggregation aggregation, @Nullable JsonNode meta, Aggregations children) {}
+
+    /** @param dateHistogram the definition of the nearest enclosing one, or a missing node */
+    private record Parent(String type, JsonNode dateHistogram) {}
 
     final List<Entry> entries;
 
-    static final Aggregations NONE = new Aggregations(List.of());
+    static final Aggregations NONE = new Aggregations(List.of(), List.of());
 
-    private Aggregations(List<Entry> entries) {
+    private final List<Pipeline> pipelines;
+    private final boolean hasPipelines;
+
+    private Aggregations(List<Entry> entries, List<Pipeline> pipelines) {
         this.entries = entries;
+        this.pipelines = pipelines;
+        this.hasPipelines = !pipelines.isEmpty() || entries.stream().anyMatch(entry -> entry.children.hasPipelines);
     }
 
     /** Parses the {@code aggs} or {@code aggregations} key of {@code parent}. */
     public static Aggregations parse(JsonFields parent, QueryParser queryParser) {
         List<Entry> parsed = new ArrayList<>();
-        List<Entry> topLevel = parse(parent, queryParser, parsed).entries;
+        Aggregations topLevel = parse(parent, new Parent("", MissingNode.getInstance()), queryParser, parsed);
         List<Entry> entries = new ArrayList<>();
         // These come first, because rendering the others needs them.
         for (Entry entry : parsed) {
             if (entry.aggregation instanceof TermsAggregation terms
                     && terms.minDocumentCount == 0
-                    && !topLevel.contains(entry)) {
-                entries.add(new Entry(entry.name, new KeyListAggregation(terms, terms.createKeyListing()), null));
+                    && !topLevel.entries.contains(entry)) {
+                entries.add(new Entry(entry.name, new KeyListAggregation(terms, terms.createKeyListing()), null, NONE));
             }
         }
-        entries.addAll(topLevel);
-        return new Aggregations(entries);
+        entries.addAll(topLevel.entries);
+        return new Aggregations(entries, topLevel.pipelines);
     }
 
     /** @param parsed receives the aggregations of all levels */
-    private static Aggregations parse(JsonFields parent, QueryParser queryParser, List<Entry> parsed) {
-        JsonNode definitions = parent.getNode(parent.getNode("aggs") != null ? "aggs" : "aggregations");
-        List<Entry> entries = new ArrayList<>();
+    private static Aggregations parse(JsonFields owner, Parent parent, QueryParser queryParser, List<Entry> parsed) {
+        JsonNode definitions = owner.getNode(owner.getNode("aggs") != null ? "aggs" : "aggregations");
         if (definitions == null) {
-            return new Aggregations(entries);
+            return NONE;
         }
+        List<Entry> entries = new ArrayList<>();
+        List<Pipeline> pipelines = new ArrayList<>();
         for (String name : new JsonFields("aggregations", definitions).getUnreadKeys()) {
-
             JsonFields definition = new JsonFields(name, definitions.get(name));
-            Aggregations children = parse(definition, queryParser, parsed);
             JsonNode meta = definition.getNode("meta");
+            definition.ignoreKeys(definition.getNode("aggs") != null ? "aggs" : "aggregations");
             List<String> types = definition.getUnreadKeys();
             if (types.size() != 1) {
                 throw JsonFields.createError("aggregation [" + name + "] must have exactly one type, but has " + types);
             }
             String type = types.getFirst();
-            entries.add(
-                    new Entry(name, parseAggregation(type, definition.requireNode(type), children, queryParser), meta));
-            parsed.add(entries.getLast());
-            if (parsed.size() > MAX_AGGREGATION_COUNT) {
+            JsonNode body = definition.requireNode(type);
+            Aggregations children = parse(
+                    definition,
+                    new Parent(type, type.equals("date_histogram") ? body : parent.dateHistogram),
+                    queryParser,
+                    parsed);
+            if (Pipeline.isPipelineType(type)) {
+                requireNoChildren(type, children);
+                pipelines.add(Pipeline.parse(name, type, body, meta, parent.type));
+            } else {
+                entries.add(
+                        new Entry(name, parseAggregation(type, body, parent, children, queryParser), meta, children));
+                parsed.add(entries.getLast());
+            }
+            if (parsed.size() + pipelines.size() > MAX_AGGREGATION_COUNT) {
                 throw JsonFields.createError(
                         "the request has more than the limit of [" + MAX_AGGREGATION_COUNT + "] aggregations");
             }
         }
-        return new Aggregations(entries);
+        return new Aggregations(
+                entries,
+                Pipeline.orderByDependency(
+                        pipelines, entries.stream().map(Entry::name).toList()));
     }
 
     private static Aggregation parseAggregation(
-            String type, JsonNode body, Aggregations children, QueryParser queryParser) {
+            String type, JsonNode body, Parent parent, Aggregations children, QueryParser queryParser) {
         if (type.equals("filter")) {
             return FiltersAggregation.ofSingleBucket(type, queryParser.parseQuery(body), children);
         }
@@ -83,27 +111,68 @@ public final class Aggregations {
                 new HistogramAggregation(type, HistogramScale.parseDate(fields), fields, children, nowMillis);
             case "range", "date_range" -> new RangeAggregation(type, fields, children, nowMillis);
             case "composite" -> CompositeAggregation.parse(fields, children);
+            case "multi_terms" -> MultiTermsAggregation.parse(fields, children);
             case "filters" -> FiltersAggregation.parse(fields, children, queryParser);
             case "missing" -> FiltersAggregation.ofMissingField(fields.requireString("field"), children);
-            default -> parseMetric(type, fields, children);
+            default -> {
+                requireNoChildren(type, children);
+                yield parseMetric(type, fields, parent);
+            }
         };
         fields.rejectUnreadKeys();
         return aggregation;
     }
 
-    private static Aggregation parseMetric(String type, JsonFields fields, Aggregations children) {
-        Aggregation metric = switch (type) {
+    private static Aggregation parseMetric(String type, JsonFields fields, Parent parent) {
+        return switch (type) {
             case "min", "max", "sum", "avg", "stats", "extended_stats", "value_count" ->
                 StatsAggregation.parse(type, fields);
             case "top_hits" -> TopHitsAggregation.parse(fields);
+            case "top_metrics" -> TopHitsAggregation.parseTopMetrics(fields);
+            case "rate" -> StatsAggregation.parseRate(fields, parent.dateHistogram);
             case "cardinality" -> new CardinalityAggregation(fields);
             case "percentiles", "percentile_ranks" -> new PercentilesAggregation(type, fields);
             default -> throw JsonFields.createError("aggregation type [" + type + "] is not supported");
         };
-        if (!children.isEmpty()) {
+    }
+
+    private static void requireNoChildren(String type, Aggregations children) {
+        if (!children.isEmpty() || children.hasPipelines) {
             throw JsonFields.createError("aggregation type [" + type + "] cannot have sub-aggregations");
         }
-        return metric;
+    }
+
+    boolean hasPipelines() {
+        return hasPipelines;
+    }
+
+    /** Runs the pipelines of these aggregations, innermost first, on the rendered buckets that hold their results. */
+    void applyPipelines(List<ObjectNode> buckets, boolean typedKeys, SearchTask task) {
+        for (Entry entry : entries) {
+            if (entry.children.hasPipelines) {
+                buckets.forEach(bucket -> entry.children.applyPipelinesBelow(
+                        (ObjectNode) BucketPath.findResult(bucket, entry.name), typedKeys, task));
+            }
+        }
+        pipelines.forEach(pipeline -> pipeline.applyTo(buckets, typedKeys, task));
+    }
+
+    private void applyPipelinesBelow(ObjectNode result, boolean typedKeys, SearchTask task) {
+        JsonNode container = result.path("buckets");
+        List<ObjectNode> buckets = new ArrayList<>();
+        (result.has("doc_count") ? List.of(result) : container).forEach(bucket -> buckets.add((ObjectNode) bucket));
+        applyPipelines(buckets, typedKeys, task);
+        if (result.has("doc_count")) {
+            return;
+        }
+        if (container instanceof ObjectNode keyed) {
+            IdentityHashMap<JsonNode, String> keys = new IdentityHashMap<>(keyed.size());
+            keyed.forEachEntry((key, bucket) -> keys.put(bucket, key));
+            keyed.removeAll();
+            buckets.forEach(bucket -> keyed.set(keys.get(bucket), bucket));
+        } else {
+            result.putArray("buckets").addAll(buckets);
+        }
     }
 
     public boolean isEmpty() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 record CompositeAggregation(
         List<CompositeSource> sources, int size, @Nullable JsonNode after, Aggregations children)
         implements Aggregation {
-    private static final int MAX_SOURCE_COUNT = 16;
+    static final int MAX_SOURCE_COUNT = 16;
 
     static CompositeAggregation parse(JsonFields fields, Aggregations children) {
         List<CompositeSource> sources = JsonFields.toElements(fields.requireNode("sources")).stream()

@@ -79,7 +79,7 @@ record CompositeSource(
             ValueType type = scale != null
                     ? value.type()
                     : options.resolveFormat(context.fieldTypes).getType();
-            ValueFormat.writeRawValue(value.castIfExact(type == ValueType.FLOAT ? ValueType.DOUBLE : type), generator);
+            ValueFormat.writeRawValue(value.castToKeyType(type), generator);
         }
     }
 

@@ -6,11 +6,12 @@ import io.seqstore.search.query.JsonFields;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 
 /** Divides time into the buckets of a date histogram. Buckets start at multiples of the interval in local time. */
-final class DateRounding {
+public final class DateRounding {
     private static final long DAY_MILLIS = 86_400_000;
     private static final long WEEK_MILLIS = 7 * DAY_MILLIS;
     /** The epoch is a Thursday, and weeks start on Monday. */
@@ -69,6 +70,21 @@ final class DateRounding {
             throw StoreException.ofIllegalArgument("[calendar_interval] does not support [" + unit + "]");
         }
         return new DateRounding(millis, months, true, zone, offsetMillis);
+    }
+
+    /** Returns the average length of a calendar unit, such as "month" or "1d", or the length of a duration. */
+    public static long parseUnitMillis(String unit) {
+        return switch (unit) {
+            case "second" -> 1000;
+            case "minute" -> 60_000;
+            case "hour" -> 3_600_000;
+            case "day" -> DAY_MILLIS;
+            case "week", "1w" -> WEEK_MILLIS;
+            case "month", "1M" -> ChronoUnit.MONTHS.getDuration().toMillis();
+            case "quarter", "1q" -> 3 * ChronoUnit.MONTHS.getDuration().toMillis();
+            case "year", "1y" -> ChronoUnit.YEARS.getDuration().toMillis();
+            default -> Quantities.parseDuration(unit).toMillis();
+        };
     }
 
     private static long parseOffsetMillis(String text) {

@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.JsonFields;
@@ -16,7 +17,7 @@ import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code include} or {@code exclude} of a terms aggregation: a regular expression or an array of values. */
+/** The {@code include} or {@code exclude} of a terms aggregation: a regular expression, an array of values or a partition. */
 interface KeyFilter {
     Predicate<TypedValue> createPredicate(ValueFormat format, QueryContext context);
 
@@ -30,12 +31,34 @@ interface KeyFilter {
             values.forEach(value -> JsonFields.requireScalar(key, value));
             return (format, context) -> parseValues(values, format, context)::contains;
         }
+        if (definition.isObject() && key.equals("include")) {
+            return parsePartition(JsonFields.ofSupportedKeys(key, definition, "partition", "num_partitions"));
+        }
         String pattern = fields.requireString(key);
         return (format, context) -> {
             Automaton automaton = TermPatterns.compileRegexp(pattern, RegExp.ALL, false);
             context.reserveBytes(automaton.ramBytesUsed());
             return value -> Operations.run(automaton, format.formatValue(value));
         };
+    }
+
+    private static KeyFilter parsePartition(JsonFields fields) {
+        int partition = fields.getInt("partition", -1, 0);
+        int partitionCount = fields.getInt("num_partitions", 0, 1);
+        if (partition < 0 || partition >= partitionCount) {
+            throw StoreException.ofIllegalArgument(
+                    "[include] requires a [partition] from 0 to [num_partitions] minus 1, but they are [" + partition
+                            + "] and [" + partitionCount + "]");
+        }
+        // A number has the same partition in every numeric type.
+        return (_, _) -> value -> partition
+                == Math.floorMod(
+                        value.type().isBinary()
+                                ? Hashing.komihash5_0()
+                                        .hashBytesToLong(
+                                                value.bytes().bytes, value.bytes().offset, value.bytes().length)
+                                : Hashing.komihash5_0().hashLongToLong(Double.doubleToLongBits(value.toDouble())),
+                        partitionCount);
     }
 
     private static Set<TypedValue> parseValues(List<JsonNode> values, ValueFormat format, QueryContext context) {

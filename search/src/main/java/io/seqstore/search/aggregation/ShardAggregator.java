@@ -2,6 +2,7 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.QueryDefinition;
 import io.seqstore.search.query.SegmentMatches;
 import java.io.IOException;
 import java.util.List;
@@ -13,11 +14,13 @@ public final class ShardAggregator {
 
     public ShardAggregator(
             Aggregations aggregations,
+            QueryDefinition query,
             QueryContext shard,
             int shardIndex,
             Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
-        group = new AggregatorGroup(aggregations, new AggregationContext(shard, shardIndex, documentLoader), true);
+        group = new AggregatorGroup(
+                aggregations, new AggregationContext(shard, query, shardIndex, documentLoader), true);
     }
 
     public void collectSegment(SegmentMatches matches) throws IOException {

@@ -1,8 +1,10 @@
 package io.seqstore.search.aggregation;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.SegmentMatches;
@@ -10,19 +12,48 @@ import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.apache.lucene.index.DocValuesSkipper;
 
-/** The {@code extended_stats} aggregation and its parts: {@code stats}, {@code min}, {@code max}, {@code sum}, {@code avg} and {@code value_count}. */
-record StatsAggregation(String type, FieldOptions options, double sigma) implements Aggregation {
+/** The {@code extended_stats} aggregation and its parts: {@code stats}, {@code min}, {@code max}, {@code sum}, {@code avg} and {@code value_count}.
+ *
+ * @param rateFactor NaN, unless this is a {@code rate}: a sum or count times this factor
+ */
+record StatsAggregation(String type, FieldOptions options, double sigma, double rateFactor) implements Aggregation {
     private static final String EXTENDED_TYPE = "extended_stats";
+
+    private static final String MONTH_UNITS = "month|quarter|year|1[Mqy]";
 
     static StatsAggregation parse(String type, JsonFields fields) {
         double sigma = type.equals(EXTENDED_TYPE) ? fields.getDouble("sigma", 2) : 0;
         if (sigma < 0) {
             throw StoreException.ofIllegalArgument("[sigma] must be at least [0], but is [" + sigma + "]");
         }
-        return new StatsAggregation(type, FieldOptions.parse(type, fields), sigma);
+        return new StatsAggregation(type, FieldOptions.parse(type, fields), sigma, Double.NaN);
+    }
+
+    /** Without a field, the rate is that of documents, each of which has one sequence number. */
+    static StatsAggregation parseRate(JsonFields fields, JsonNode dateHistogram) {
+        if (dateHistogram.isMissingNode()) {
+            throw StoreException.ofIllegalArgument("[rate] must be inside a [date_histogram]");
+        }
+        JsonFields parent = new JsonFields("date_histogram", dateHistogram);
+        String intervalKey = dateHistogram.has("calendar_interval") ? "calendar_interval" : "fixed_interval";
+        String interval = parent.requireString(intervalKey);
+        String unit = fields.getString("unit", interval);
+        if (interval.matches(MONTH_UNITS) != unit.matches(MONTH_UNITS)) {
+            throw StoreException.ofIllegalArgument("[rate] cannot convert between [" + interval + "] and [" + unit
+                    + "], because months differ in length");
+        }
+        long intervalMillis = parent.getParsed(intervalKey, 0L, DateRounding::parseUnitMillis);
+        double factor =
+                (double) fields.getParsed("unit", intervalMillis, DateRounding::parseUnitMillis) / intervalMillis;
+        return fields.getNode("field") == null
+                ? new StatsAggregation(
+                        "value_count", new FieldOptions("rate", "_seq_no", null, null, ZoneOffset.UTC), 0, factor)
+                : new StatsAggregation(
+                        fields.getChoice("mode", "sum", "value_count"), FieldOptions.parse("rate", fields), 0, factor);
     }
 
     @Override
@@ -107,7 +138,7 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
 
         @Override
         public String getTypeName() {
-            return type;
+            return options.aggregationType();
         }
 
         private double getMetric(String name) {
@@ -141,6 +172,13 @@ record StatsAggregation(String type, FieldOptions options, double sigma) impleme
 
         @Override
         public void renderFields(RenderContext context) throws IOException {
+            if (!Double.isNaN(rateFactor)) {
+                context.writeMetric(
+                        "value",
+                        rateFactor * getMetric(type),
+                        options.createFormat(FieldFormat.ofType(ValueType.DOUBLE)));
+                return;
+            }
             if (type.equals("value_count")) {
                 context.generator.writeNumberField("value", count);
                 return;

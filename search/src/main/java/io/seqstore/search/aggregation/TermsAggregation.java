@@ -159,8 +159,7 @@ final class TermsAggregation implements Aggregation {
             for (Map.Entry<TypedValue, Bucket> entry : selected) {
                 context.startBucket("");
                 context.generator.writeFieldName("key");
-                TypedValue key = entry.getKey()
-                        .castIfExact(format.getType() == ValueType.FLOAT ? ValueType.DOUBLE : format.getType());
+                TypedValue key = entry.getKey().castToKeyType(format.getType());
                 ValueFormat.writeRawValue(key, context.generator);
                 if (format.hasTextForm()) {
                     context.generator.writeStringField("key_as_string", format.formatValue(key));

@@ -1,44 +1,71 @@
 package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.fetch.FetchOptions;
 import io.seqstore.search.fetch.HitRenderer;
 import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.sort.BatchHits;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitBound;
 import io.seqstore.search.query.sort.HitOrder;
 import io.seqstore.search.query.sort.SortValueWriter;
 import java.io.IOException;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code top_hits} aggregation, sorted by fields. Each shard renders the hits of the buckets that it returns. */
-record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetchOptions) implements Aggregation {
+/**
+ * The {@code top_hits} aggregation, and {@code top_metrics}, which shows only doc values. Each shard renders the hits of
+ * the buckets that it returns.
+ */
+record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetchOptions, boolean showsMetrics)
+        implements Aggregation {
     private static final int MAX_WINDOW_SIZE = 100;
     private static final byte[] NOT_RENDERED = new byte[0];
 
     static TopHitsAggregation parse(JsonFields fields) {
+        return parse(fields, false);
+    }
+
+    static TopHitsAggregation parseTopMetrics(JsonFields fields) {
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("size", fields.getInt("size", 1, 1))
+                .put("_source", false)
+                .set("sort", fields.requireNode("sort"));
+        JsonFields.toElements(fields.requireNode("metrics"))
+                .forEach(metric -> body.withArrayProperty("docvalue_fields")
+                        .add(JsonFields.ofSupportedKeys("metrics", metric, "field")
+                                .requireString("field")));
+        return parse(new JsonFields("top_metrics", body), true);
+    }
+
+    private static TopHitsAggregation parse(JsonFields fields, boolean showsMetrics) {
         fields.rejectKeys(List.of("highlight"));
         TopHitsAggregation aggregation = new TopHitsAggregation(
                 fields.getInt("from", 0, 0),
                 fields.getInt("size", 3, 1),
                 HitOrder.parse(fields.getNode("sort")),
-                FetchOptions.parse(fields));
-        if (aggregation.order.usesScores()) {
-            throw JsonFields.createError("[top_hits] requires a [sort] without [_score]");
-        }
+                FetchOptions.parse(fields),
+                showsMetrics);
         if ((long) aggregation.from + aggregation.size > MAX_WINDOW_SIZE) {
             throw StoreException.ofIllegalArgument("[from] of [" + aggregation.from + "] plus [size] of ["
                     + aggregation.size + "] in [top_hits] exceeds the limit of [" + MAX_WINDOW_SIZE + "]");
@@ -47,7 +74,10 @@ record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetch
     }
 
     @Override
-    public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
+    public Aggregator createAggregator(AggregationContext context, boolean topLevel) throws IOException {
+        ScoreReader scores = order.usesScores()
+                ? new ScoreReader(context.getShard().createWeight(context.query, ScoreMode.COMPLETE))
+                : null;
         context.reserveBytes(20L
                 * DocumentBatch.CAPACITY
                 * (2L * order.keys().size() + fetchOptions.docValueFields().size()));
@@ -58,19 +88,24 @@ record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetch
             @Override
             public void startSegment(LeafReaderContext segment) throws IOException {
                 batchHits.openSegment(segment);
+                if (scores != null) {
+                    scores.openSegment(segment);
+                }
             }
 
             @Override
             public void collectBatch(DocumentBatch batch) throws IOException {
                 batchHits.readRanks(batch, 0);
+                float[] batchScores = scores == null ? null : scores.readScores(batch);
                 boolean reversed = batchHits.isVisitedInReverse();
                 for (int index = 0; index < batch.count; index++) {
                     int position = reversed ? batch.count - 1 - index : index;
                     Result result = results.getOrCreate(batch.buckets[position]);
                     result.totalHits++;
+                    float score = batchScores == null ? Float.NaN : batchScores[position];
                     if (result.bottom == null || result.bottom.compareDocument(batch, position) <= 0) {
                         context.reserveBytes(
-                                result.offerHit(batchHits.createHit(batch, position, Float.NaN), NOT_RENDERED));
+                                result.offerHit(batchHits.createHit(batch, position, score), NOT_RENDERED));
                         result.bottom = result.hits.size() < from + size
                                 ? null
                                 : new HitBound(result.hits.lastKey(), batchHits);
@@ -132,18 +167,54 @@ record TopHitsAggregation(int from, int size, HitOrder order, FetchOptions fetch
 
         @Override
         public String getTypeName() {
-            return "top_hits";
+            return showsMetrics ? "top_metrics" : "top_hits";
+        }
+
+        private void renderMetrics(RenderContext context) throws IOException {
+            JsonGenerator generator = context.generator;
+            generator.writeArrayFieldStart("top");
+            for (Map.Entry<Hit, byte[]> entry : hits.entrySet()) {
+                generator.writeStartObject();
+                generator.writeArrayFieldStart("sort");
+                for (TypedValue value : entry.getKey().sortValues()) {
+                    if (value == null || value.type().isDate()) {
+                        generator.writeString(
+                                value == null
+                                        ? null
+                                        : new ValueFormat(FieldFormat.ofType(value.type()), null, ZoneOffset.UTC)
+                                                .formatValue(value));
+                    } else {
+                        ValueFormat.writeRawValue(value, generator);
+                    }
+                }
+                generator.writeEndArray();
+                generator.writeObjectFieldStart("metrics");
+                JsonNode values = Json.MAPPER.readTree(entry.getValue()).path("fields");
+                for (FetchOptions.FieldRequest metric : fetchOptions.docValueFields()) {
+                    generator.writeObjectField(
+                            metric.pattern(), values.path(metric.pattern()).get(0));
+                }
+                generator.writeEndObject();
+                generator.writeEndObject();
+            }
+            generator.writeEndArray();
         }
 
         @Override
         public void renderFields(RenderContext context) throws IOException {
             JsonGenerator generator = context.generator;
+            if (showsMetrics) {
+                renderMetrics(context);
+                return;
+            }
             generator.writeObjectFieldStart("hits");
             generator.writeObjectFieldStart("total");
             generator.writeNumberField("value", totalHits);
             generator.writeStringField("relation", "eq");
             generator.writeEndObject();
-            generator.writeNullField("max_score");
+            generator.writeObjectField(
+                    "max_score",
+                    order.isByRelevance() && !hits.isEmpty() ? hits.firstKey().score() : null);
             generator.writeArrayFieldStart("hits");
             SortValueWriter writer = new SortValueWriter(order, context.fieldTypes, context.positions);
             for (Map.Entry<Hit, byte[]> entry :

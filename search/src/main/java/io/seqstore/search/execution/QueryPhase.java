@@ -7,7 +7,9 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.ShardAggregator;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.query.MatchLimit;
 import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.QueryDefinition;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.BatchHits;
 import io.seqstore.search.query.sort.Hit;
@@ -15,6 +17,7 @@ import io.seqstore.search.query.sort.HitCounter;
 import io.seqstore.search.query.sort.TopHits;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,17 +59,28 @@ public final class QueryPhase {
             int shardIndex, QueryContext context, Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
         context.setKnownTypes(state.knownTypes());
-        ShardAggregator aggregator = new ShardAggregator(source.aggregations(), context, shardIndex, documentLoader);
+        ShardAggregator aggregator =
+                new ShardAggregator(source.aggregations(), source.query(), context, shardIndex, documentLoader);
         HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
         TopHits topHits = source.size() == 0
                 ? null
                 : createTopHits(new BatchHits(source.order(), shardIndex, context, documentLoader));
-        ShardSearch search = new ShardSearch(source, context, aggregator, counter, topHits);
+        QueryDefinition limitedQuery = source.terminateAfter() == 0
+                ? null
+                : MatchLimit.limitQuery(source.query(), source.terminateAfter(), context);
+        ShardSearch search = new ShardSearch(
+                source,
+                Objects.requireNonNullElse(limitedQuery, source.query()),
+                context,
+                aggregator,
+                counter,
+                topHits);
         search.collectSegments();
         QueryResult result =
                 new QueryResult(source, aggregator.buildResults(), context.getFieldErrors(), context.getFieldTypes());
         result.hits = topHits == null ? List.of() : topHits.drainHits();
         result.totalHits = counter.getShardCount();
+        result.isTerminatedEarly = limitedQuery != null;
         result.maxScore = search.getMaxScore();
         result.skippedShardCount = search.isSkipped() ? 1 : 0;
         return result;

@@ -6,9 +6,13 @@ import io.seqstore.search.aggregation.AggregationResults;
 import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.query.sort.HitOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The outcome of the query phase on one shard, or merged over several. Not thread-safe. */
 public final class QueryResult {
@@ -18,6 +22,7 @@ public final class QueryResult {
     long totalHits;
     float maxScore;
     int skippedShardCount;
+    boolean isTerminatedEarly;
     private final FieldErrors fieldErrors;
     private final FieldTypes fieldTypes;
 
@@ -54,6 +59,10 @@ public final class QueryResult {
         return skippedShardCount;
     }
 
+    public boolean isTerminatedEarly() {
+        return isTerminatedEarly;
+    }
+
     public AggregationResults getAggregations() {
         return aggregations;
     }
@@ -67,7 +76,10 @@ public final class QueryResult {
     }
 
     public void writeTo(WireWriter writer) {
-        writer.writeVarLong(totalHits).writeDouble(maxScore).writeVarInt(skippedShardCount);
+        writer.writeVarLong(totalHits)
+                .writeDouble(maxScore)
+                .writeVarInt(skippedShardCount)
+                .writeBoolean(isTerminatedEarly);
         fieldErrors.writeTo(writer);
         fieldTypes.writeTo(writer);
         aggregations.writeTo(writer.writeCollection(hits, Hit::writeTo));
@@ -77,12 +89,17 @@ public final class QueryResult {
         totalHits += reader.readVarLong();
         maxScore = Math.max(maxScore, (float) reader.readDouble());
         skippedShardCount += reader.readVarInt();
+        isTerminatedEarly |= reader.readBoolean();
         fieldErrors.mergeFrom(reader);
         fieldTypes.mergeFrom(reader);
         List<Hit> mergedHits = new ArrayList<>(reader.readList(Hit::readFrom));
         if (!mergedHits.isEmpty()) {
             mergedHits.addAll(hits);
             mergedHits.sort(source.order());
+            if (source.order().collapses()) {
+                Map<@Nullable TypedValue, Hit> groups = HitOrder.createGroupMap();
+                mergedHits.removeIf(hit -> groups.putIfAbsent(hit.getGroup(), hit) != null);
+            }
             mergedHits
                     .subList(Math.min(mergedHits.size(), source.getWindowSize()), mergedHits.size())
                     .clear();

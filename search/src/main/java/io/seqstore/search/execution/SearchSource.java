@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param searchAfter empty, or one value per sort key
  * @param totalHitsLimit hits are counted exactly up to this number; -1 omits the total
+ * @param terminateAfter the most matches that a shard collects; 0 is unlimited
  */
 public record SearchSource(
         QueryDefinition query,
@@ -26,6 +27,7 @@ public record SearchSource(
         HitOrder order,
         List<JsonNode> searchAfter,
         long totalHitsLimit,
+        int terminateAfter,
         boolean trackScores,
         Aggregations aggregations,
         FetchOptions fetchOptions,
@@ -38,25 +40,35 @@ public record SearchSource(
         JsonFields fields = new JsonFields("search", body);
         QueryParser queryParser = new QueryParser(nowMillis);
         Duration timeout = fields.getParsed("timeout", Duration.ofMillis(-1), Quantities::parseDuration);
+        HitOrder order = HitOrder.parse(fields.getNode("sort"));
+        FetchOptions fetchOptions = FetchOptions.parse(fields);
+        if (fields.getNode("collapse") != null) {
+            fields.rejectKeys(List.of("search_after"));
+            String field = JsonFields.ofSupportedKeys("collapse", fields.requireNode("collapse"), "field")
+                    .requireString("field");
+            order = order.withCollapseField(field);
+            fetchOptions = fetchOptions.withDocValueField(field);
+        }
         SearchSource source = new SearchSource(
                 queryParser.parseQuery(fields.getNode("query")),
                 fields.getInt("from", 0, 0),
                 fields.getInt("size", 10, 0),
-                HitOrder.parse(fields.getNode("sort")),
+                order,
                 JsonFields.toElements(fields.getNode("search_after")),
                 switch (fields.getString("track_total_hits", "")) {
                     case "true" -> Long.MAX_VALUE;
                     case "false" -> -1;
                     default -> fields.getInt("track_total_hits", DEFAULT_TOTAL_HITS_LIMIT, -1);
                 },
+                fields.getInt("terminate_after", 0, 0),
                 fields.getBoolean("track_scores", false),
                 Aggregations.parse(fields, queryParser),
-                FetchOptions.parse(fields),
+                fetchOptions,
                 timeout.isNegative() ? null : timeout,
                 nowMillis);
         fields.getChoice("explain", "false");
         fields.getChoice("profile", "false");
-        fields.getChoice("terminate_after", "0");
+
         fields.ignoreKeys("stats");
         for (String key : List.of("script_fields", "runtime_mappings")) {
             if (body.path(key).isEmpty()) {

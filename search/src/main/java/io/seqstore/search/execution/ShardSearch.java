@@ -2,6 +2,7 @@ package io.seqstore.search.execution;
 
 import io.seqstore.search.aggregation.ShardAggregator;
 import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.QueryDefinition;
 import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.sort.FieldHitCollector;
 import io.seqstore.search.query.sort.HitCounter;
@@ -27,6 +28,7 @@ final class ShardSearch {
 
     ShardSearch(
             SearchSource source,
+            QueryDefinition query,
             QueryContext context,
             ShardAggregator aggregator,
             HitCounter counter,
@@ -39,11 +41,11 @@ final class ShardSearch {
         this.scoredCollector =
                 topHits != null && source.needsScores() ? new ScoredHitCollector(topHits, counter) : null;
         this.scoringWeight = context.createWeight(
-                source.query(), scoredCollector != null ? ScoreMode.TOP_SCORES : ScoreMode.COMPLETE_NO_SCORES);
+                query, scoredCollector != null ? ScoreMode.TOP_SCORES : ScoreMode.COMPLETE_NO_SCORES);
         // Visiting all matches without scores, then scoring only the competitive ones, is cheaper than scoring all.
         boolean visitsAllMatches = this.aggregator != null || source.totalHitsLimit() == Long.MAX_VALUE;
         this.weight = scoredCollector != null && visitsAllMatches
-                ? context.createWeight(source.query(), ScoreMode.COMPLETE_NO_SCORES)
+                ? context.createWeight(query, ScoreMode.COMPLETE_NO_SCORES)
                 : scoringWeight;
     }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.seqstore.search.query.JsonFields;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,17 +25,18 @@ public record FetchOptions(
     private static final int MAX_FIELD_PATTERN_COUNT = 1024;
 
     /** A field name or pattern, with an optional date or number format. */
-    public record FieldRequest(String pattern, @Nullable String format) {
+    public record FieldRequest(String pattern, @Nullable String format, boolean includesUnmapped) {
         static FieldRequest parse(String owner, JsonNode definition) {
             if (!definition.isObject()) {
                 return new FieldRequest(
-                        JsonFields.requireScalar(owner, definition).asText(), null);
+                        JsonFields.requireScalar(owner, definition).asText(), null, false);
             }
             JsonFields fields = new JsonFields(owner, definition);
             String format = fields.getString("format");
             FieldRequest request = new FieldRequest(
-                    fields.requireString("field"), Objects.equals(format, "use_field_mapping") ? null : format);
-            fields.getChoice("include_unmapped", "false");
+                    fields.requireString("field"),
+                    Objects.equals(format, "use_field_mapping") ? null : format,
+                    owner.equals("fields") && fields.getBoolean("include_unmapped", false));
             fields.rejectUnreadKeys();
             return request;
         }
@@ -59,6 +61,18 @@ public record FetchOptions(
                 parseFieldRequests(body, "fields"),
                 parseFieldRequests(body, "docvalue_fields"),
                 HighlightOptions.parse(body.getNode("highlight")));
+    }
+
+    public FetchOptions withDocValueField(String name) {
+        return new FetchOptions(
+                sourceFilter,
+                showsMetadata,
+                showsVersion,
+                showsSeqNo,
+                fields,
+                Stream.concat(Stream.of(new FieldRequest(name, null, false)), docValueFields.stream())
+                        .toList(),
+                highlights);
     }
 
     private static List<FieldRequest> parseFieldRequests(JsonFields body, String key) {

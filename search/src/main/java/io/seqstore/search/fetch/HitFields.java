@@ -54,11 +54,16 @@ final class HitFields {
     /** The patterns that can match any of millions of paths outside the catalog. They are expanded for each hit. */
     private final List<FetchOptions.FieldRequest> keyedRequests = new ArrayList<>();
 
+    private final List<String> unmappedPatterns;
     private final DocValueField ignoredField;
     private final DocumentBatch batch = new DocumentBatch();
 
     HitFields(FetchOptions options, QueryContext context) {
         this.context = context;
+        this.unmappedPatterns = options.fields().stream()
+                .filter(FetchOptions.FieldRequest::includesUnmapped)
+                .map(FetchOptions.FieldRequest::pattern)
+                .toList();
         this.ignoredField = resolveDocValueField("_ignored", null);
         SearchView view = context.getView();
         for (FetchOptions.FieldRequest request : options.fields()) {
@@ -170,7 +175,27 @@ final class HitFields {
         if (!keyedRequests.isEmpty()) {
             collectKeyedFields(source, "", keyedGroup);
         }
-        return addSourceFields(keyedGroup, source, fields);
+        addSourceFields(keyedGroup, source, fields);
+        if (!unmappedPatterns.isEmpty()) {
+            addUnmappedValues(source, "", fields);
+        }
+        return fields;
+    }
+
+    /** Adds the requested values at or below {@code path} that belong to no field, as they are in the source. */
+    private void addUnmappedValues(JsonNode node, String path, ObjectNode fields) {
+        if (node.isArray()) {
+            node.forEach(element -> addUnmappedValues(element, path, fields));
+        } else if (node.isObject()
+                && context.getView().getCatalog().getMapping().getField(path) == null) {
+            node.forEachEntry(
+                    (name, child) -> addUnmappedValues(child, path.isEmpty() ? name : path + "." + name, fields));
+        } else if (!node.isNull()
+                && Wildcards.matchesAny(unmappedPatterns, path)
+                && !FieldCatalog.isMetadataName(path)
+                && context.getView().getFieldVariants(path).isEmpty()) {
+            fields.withArrayProperty(path).add(node);
+        }
     }
 
     /** As in Elasticsearch, each nested object has its own entry, with names relative to it. */

@@ -12,8 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
@@ -39,6 +42,22 @@ public final class HighlightTerms {
     }
 
     private final class ClauseVisitor extends QueryVisitor {
+        @Override
+        public QueryVisitor getSubVisitor(BooleanClause.Occur occur, Query parent) {
+            if (parent instanceof MultiPhraseQuery phrase) {
+                clauses.add(new Clause(
+                        phrase.getTermArrays()[0][0].field(),
+                        Stream.of(phrase.getTermArrays())
+                                .<Predicate<BytesRef>>map(terms ->
+                                        Stream.of(terms).map(Term::bytes).collect(Collectors.toSet())::contains)
+                                .toList(),
+                        phrase.getPositions(),
+                        Math.min(phrase.getSlop(), MAX_SLOP)));
+                return EMPTY_VISITOR;
+            }
+            return super.getSubVisitor(occur, parent);
+        }
+
         @Override
         public void consumeTerms(Query query, Term... terms) {
             List<Predicate<BytesRef>> matchers = Stream.of(terms)

@@ -73,6 +73,7 @@ public final class QueryParser {
             case "simple_query_string" -> parseOptions(type, body, SimpleQueryStringParser::parseDefinition);
             case "match", "match_phrase" ->
                 parseFieldQuery(type, body, "query", (field, fields) -> TextQueries.parseMatch(type, field, fields));
+            case "match_phrase_prefix" -> parseFieldQuery(type, body, "query", TextQueries::parsePhrasePrefix);
             case "range" -> parseFieldQuery(type, body, "value", QueryParser::parseRange);
             case "term", "prefix", "wildcard", "regexp" ->
                 parseFieldQuery(type, body, "value", (field, fields) -> parseTermLevel(type, field, fields));

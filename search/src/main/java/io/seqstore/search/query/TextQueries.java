@@ -2,16 +2,29 @@ package io.seqstore.search.query;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.index.SearchField;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code match}, {@code match_phrase} and {@code multi_match} queries. */
+/** The {@code match}, {@code match_phrase}, {@code match_phrase_prefix} and {@code multi_match} queries. */
 final class TextQueries {
     /** Repeated terms take quadratic time for each document, during which the search cannot be cancelled. */
     private static final int MAX_SLOPPY_TERM_COUNT = 64;
+
+    /** The term, its state in each segment, and a cursor over its positions. */
+    private static final int COMPLETION_BYTES = 4096;
 
     private TextQueries() {}
 
@@ -21,6 +34,64 @@ final class TextQueries {
         fields.rejectKeys(options.isPhrase() ? List.of("operator", "minimum_should_match") : List.of("slop"));
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(createMatchQuery(context, name, text, options), zeroTermsQuery);
+    }
+
+    /** The last term is a prefix of any number of terms; {@code max_expansions} would make the result depend on the shards. */
+    static QueryDefinition parsePhrasePrefix(String name, JsonFields fields) {
+        String text = fields.requireString("query");
+        int slop = fields.getInt("slop", 0, 0);
+        fields.ignoreKeys("max_expansions");
+        Query zeroTermsQuery = parseZeroTermsQuery(fields);
+        return context -> Objects.requireNonNullElse(
+                FieldQueries.combineVariants(
+                        context, name, "prefix" + text, false, field -> matchPhrasePrefix(context, field, text, slop)),
+                zeroTermsQuery);
+    }
+
+    private static @Nullable Query matchPhrasePrefix(QueryContext context, SearchField field, String text, int slop) {
+        List<Token> tokens = analyzeQueryText(context, field, text);
+        if (tokens.size() <= 1) {
+            return tokens.isEmpty()
+                    ? null
+                    : FieldQueries.matchPattern(
+                            context,
+                            field,
+                            "phrase prefix",
+                            TermPatterns.compilePrefix(tokens.getFirst().term().utf8ToString(), false));
+        }
+        if (field.isUntyped() || (slop > 0 && tokens.size() > MAX_SLOPPY_TERM_COUNT)) {
+            // Not a StoreException, which another variant would suppress.
+            throw new IllegalArgumentException(
+                    "[match_phrase_prefix] requires a field within the field limit, and with [slop] at most ["
+                            + MAX_SLOPPY_TERM_COUNT + "] terms");
+        }
+        String indexedName = field.getMapping().getIndexedName();
+        MultiPhraseQuery.Builder builder = new MultiPhraseQuery.Builder().setSlop(slop);
+        tokens.subList(0, tokens.size() - 1)
+                .forEach(token -> builder.add(new Term[] {new Term(indexedName, token.term())}, token.position()));
+        Term[] completions =
+                listCompletions(context, indexedName, tokens.getLast().term());
+        return completions.length == 0
+                ? Queries.NONE
+                : builder.add(completions, tokens.getLast().position()).build();
+    }
+
+    private static Term[] listCompletions(QueryContext context, String indexedName, BytesRef prefix) {
+        Set<Term> completions = new TreeSet<>();
+        try {
+            for (LeafReaderContext segment : context.getSearcher().getLeafContexts()) {
+                TermsEnum terms = Terms.getTerms(segment.reader(), indexedName).iterator();
+                BytesRef term = terms.seekCeil(prefix) == TermsEnum.SeekStatus.END ? null : terms.term();
+                for (; term != null && StringHelper.startsWith(term, prefix); term = terms.next()) {
+                    if (completions.add(new Term(indexedName, term))) {
+                        context.reserveBytes(COMPLETION_BYTES);
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return completions.toArray(Term[]::new);
     }
 
     static QueryDefinition parseMultiMatch(JsonFields fields) {

@@ -97,6 +97,11 @@ public record TypedValue(ValueType type, long number, BytesRef bytes) implements
         return cast.compareTo(this) == 0 ? cast : this;
     }
 
+    /** As {@link #castIfExact}, for a bucket key, which shows a float as a double. */
+    public TypedValue castToKeyType(ValueType fieldType) {
+        return castIfExact(fieldType == ValueType.FLOAT ? ValueType.DOUBLE : fieldType);
+    }
+
     /** Returns false if the types alone decide the order of this value and one of {@code otherType}. */
     public boolean isComparableByValue(ValueType otherType) {
         return type == otherType

@@ -91,6 +91,46 @@ class QueryPhaseTest extends LocalSearchTestBase {
     }
 
     @Test
+    void listsEachKeyInOnePartition() throws IOException {
+        addShard(IntStream.range(0, 50)
+                .mapToObj(value -> "{'value':" + value + "}")
+                .toArray(String[]::new));
+        addShard("{'value':1.0}", "{'value':2.0}");
+        List<String> keys = new ArrayList<>();
+        for (int partition = 0; partition < 4; partition++) {
+            Map<String, Long> counts = countBuckets(
+                    "null",
+                    "{'terms':{'field':'value','size':50,'include':{'num_partitions':4,'partition':" + partition
+                            + "}}}");
+            assertThat(counts).hasSizeBetween(1, 25);
+            keys.addAll(counts.keySet());
+        }
+        assertThat(keys).hasSize(50).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void collectsOnlyTheFirstMatchesOfEachShardWithTerminateAfter() throws IOException {
+        addShard("{'value':1}", "{'value':2}", "{'value':4}", "{'value':8}");
+        addShard("{'value':16}");
+        String body =
+                "{'terminate_after':%d,'query':{'range':{'value':{'gt':1}}},'aggs':{'a':{'sum':{'field':'value'}}}}";
+        QueryResult result = runSearch(body.formatted(2));
+        assertThat(result.isTerminatedEarly()).isTrue();
+        assertThat(renderAggregations(result).at("/a/value").asDouble()).isEqualTo(22);
+        assertThat(runSearch(body.formatted(3)).isTerminatedEarly()).isFalse();
+    }
+
+    @Test
+    void compilesTheMostDeeplyNestedScript() throws IOException {
+        String script = "(".repeat(255) + "1" + ")".repeat(255);
+        assertThat(runSearch(
+                                "{'aggs':{'a':{'terms':{'field':'a'},'aggs':{'b':{'bucket_script':{'buckets_path':{},'script':'"
+                                        + script + "'}}}}}}")
+                        .getTotalHits())
+                .isZero();
+    }
+
+    @Test
     void refusesAnOrderByAnUnknownValueOfAMetric() {
         for (String type : List.of("min", "stats", "cardinality")) {
             assertThatThrownBy(() -> runAggregation(
@@ -227,7 +267,7 @@ class QueryPhaseTest extends LocalSearchTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {'collapse':{}} | [collapse]
+            {'collapse':{'field':'a','inner_hits':{}}} | [inner_hits]
             {'query':{'function_score':{}}} | [function_score]
             {'query':{'term':{'count':{'value':1,'_name':'x'}}}} | [_name]
             {'query':{'term':{'count':'many'}}} | cannot parse [many]
@@ -248,7 +288,10 @@ class QueryPhaseTest extends LocalSearchTestBase {
             {'size':-1} | [size]
             {'size':'1e999999999'} | [size]
             {'aggs':{'a':{'derivative':{}}}}                                | [derivative]
-            {'aggs':{'a':{'top_hits':{}}}}                                  | without [_score]
+            {'aggs':{'a':{'top_hits':{'highlight':{}}}}}                    | [highlight]
+            {'aggs':{'a':{'rate':{}}}}                                      | inside a [date_histogram]
+            {'aggs':{'a':{'max_bucket':{'buckets_path':'b>c'}}}}            | unknown aggregation
+            {'aggs':{'a':{'terms':{'field':'a'},'aggs':{'b':{'bucket_script':{'buckets_path':{},'script':'while(true){}'}}}}}} | one arithmetic expression
             {'aggs':{'a':{'sum':{'field':'text.keyword'}}}} | not supported for aggregation [sum]
             {'aggs':{'a':{'terms':{'field':'count','order':{'b':'asc'}}}}} | unknown sub-aggregation [b]
             {'aggs':{'a':{'histogram':{'field':'count','interval':1e-9}}}} | [65536] buckets

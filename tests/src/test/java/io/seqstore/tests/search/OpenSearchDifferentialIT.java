@@ -126,6 +126,16 @@ class OpenSearchDifferentialIT {
     }
 
     @Test
+    void computesSamePipelines() {
+        compareRandomRequests(REQUEST_COUNT / 6, RandomRequests::createPipelineRequest);
+    }
+
+    @Test
+    void groupsAndCompletesAlike() {
+        compareRandomRequests(REQUEST_COUNT / 6, RandomRequests::createGroupingRequest);
+    }
+
+    @Test
     void answersEdgeCasesAlike() {
         assertNoDifferences(Stream.of(
                         "{'size':0,'aggs':{'a':{'terms':{'field':'precise','format':'date_time','shard_size':5000}}}}",
@@ -253,21 +263,26 @@ class OpenSearchDifferentialIT {
                 .map(term -> compareResponses("labeled", "{\"sort\":\"uid\",\"query\":{\"term\":" + term + "}}")));
     }
 
-    /** Each node has about as many values as it can hold exactly, so exact and approximate results are merged.  */
+    /** The buckets have many sizes, so nodes merge exact and approximate results in many combinations. */
     @Test
-    void repeatsPercentilesOfManyValues() {
+    void computesPercentilesOfManyValues() {
         RandomValues values = new RandomValues(SEED);
         createIndex("latencies", 9, "{}");
         sendBulk(
                 "latencies",
-                IntStream.range(0, 4 * ID_COUNT)
-                        .mapToObj(_ -> "{\"index\":{}}\n{\"uid\":%d}\n".formatted(values.nextInt(100_000)))
+                IntStream.range(0, 6 * ID_COUNT)
+                        .mapToObj(uid ->
+                                "{\"index\":{}}\n{\"uid\":%d,\"millis\":%d}\n".formatted(uid, values.nextInt(100_000)))
                         .collect(Collectors.joining()));
-        for (int repetition = 0; repetition < REQUEST_COUNT / 10; repetition++) {
-            String body =
-                    "{\"size\":0,\"aggs\":{\"result\":{\"percentiles\":{\"field\":\"uid\"}}},\"query\":{\"range\":{\"uid\":{\"gte\":%d}}}}"
-                            .formatted(values.nextInt(50_000));
-            assertClosePercentiles("latencies", body, 1000);
+        for (int repetition = 0; repetition < REQUEST_COUNT / 20; repetition++) {
+            String ranges = Stream.generate(() -> "{\"to\":%d}".formatted(2 * ID_COUNT + values.nextInt(2 * ID_COUNT)))
+                    .limit(40)
+                    .collect(Collectors.joining(","));
+            assertClosePercentiles(
+                    "latencies",
+                    "{\"size\":0,\"aggs\":{\"a\":{\"range\":{\"field\":\"uid\",\"ranges\":[" + ranges
+                            + "]},\"aggs\":{\"b\":{\"percentiles\":{\"field\":\"millis\"}}}}}}",
+                    1000);
         }
     }
 
@@ -276,11 +291,14 @@ class OpenSearchDifferentialIT {
                 openSearch.getClient().post("/" + index + "/_search", body).requireSuccess();
         JsonNode actual =
                 cluster.getClient().post("/" + index + "/_search", body).requireSuccess();
-        assertThat(expected.findValue("values").properties())
-                .hasSize(7)
-                .allSatisfy(entry -> assertThat(actual.findValue(entry.getKey()).asDouble())
-                        .as(body)
-                        .isCloseTo(entry.getValue().asDouble(), within(tolerance)));
+        Function<JsonNode, double[]> listValues = response -> response.findValues("values").stream()
+                .flatMap(JsonNode::valueStream)
+                .mapToDouble(JsonNode::asDouble)
+                .toArray();
+        assertThat(listValues.apply(actual))
+                .as(body)
+                .isNotEmpty()
+                .containsExactly(listValues.apply(expected), within(tolerance));
     }
 
     /** Both systems interpolate, in different ways. {@code uid} is uniform, so a difference in value is one in rank. */
@@ -315,6 +333,8 @@ class OpenSearchDifferentialIT {
                                 queries.values().selectOne("match", "match_phrase"),
                                 RandomValues.quoteText(queries.values().nextText(2))))
                 .limit(REQUEST_COUNT / 4)
+                .flatMap(body -> Stream.of(
+                        body, body.replaceFirst("\"sort\":[^]]*]", "\"size\":0,\"aggs\":{\"best\":{\"top_hits\":{}}}")))
                 .map(body -> compareResponses("scored", body)));
     }
 

@@ -23,7 +23,9 @@ final class RandomRequests {
 
     static String createBucketDetailsRequest(RandomQueries queries) {
         RandomAggregations aggregations = new RandomAggregations(queries.values(), queries);
-        return "{\"size\":0" + queries.values().nextOption("query", queries.createQuery(1)) + ",\"aggs\":"
+        // With match_all, [after] and [missing_bucket], OpenSearch loses documents. Every document has a uid.
+        return "{\"size\":0,\"query\":{\"bool\":{\"filter\":{\"exists\":{\"field\":\"uid\"}}"
+                + queries.values().nextOption("must", queries.createQuery(1)) + "}},\"aggs\":"
                 + (queries.values().isOneIn(2)
                         ? "{\"page\":" + aggregations.createComposite() + "}"
                         : aggregations.createBucketDetails())
@@ -65,6 +67,91 @@ final class RandomRequests {
                         "[\"c*\",\"ok\",\"ratio\",\"load\",\"ta*\",\"time\"]",
                         "[{\"field\":\"time\",\"format\":\"strict_date_optional_time_nanos\"}]")
                 + "}";
+    }
+
+    /** Pipelines below and beside a histogram that has gaps. */
+    static String createPipelineRequest(RandomQueries queries) {
+        RandomValues values = queries.values();
+        String path =
+                values.selectOne("_count", "sum", "max", "stats.avg", "stats[max]", "errors>_count", "errors>sum");
+        String options = "'buckets_path':'" + path + "'" + values.nextOption("gap_policy", "'skip'", "'insert_zeros'");
+        String variables =
+                "'buckets_path':{'a':'" + path + "','b':'_count'}" + values.nextOption("gap_policy", "'insert_zeros'");
+        String pipeline = switch (values.nextInt(7)) {
+            case 0 -> "'derivative':{" + options + values.nextOption("unit", "'1s'", "'day'") + "}";
+            case 1 -> "'cumulative_sum':{'buckets_path':'" + path + "'}";
+            case 2 ->
+                "'serial_diff':{" + options + values.nextOption("lag", "2", "5") + values.nextOption("format", "'0.0'")
+                        + "}";
+            case 3 ->
+                "'moving_fn':{%s,'window':%d,'script':'MovingFunctions.%s'%s}"
+                        .formatted(
+                                options,
+                                1 + values.nextInt(4),
+                                values.selectOne(
+                                        "max(values)",
+                                        "min(values)",
+                                        "sum(values)",
+                                        "unweightedAvg(values)",
+                                        "linearWeightedAvg(values)",
+                                        "ewma(values, 0.3)",
+                                        "stdDev(values, MovingFunctions.unweightedAvg(values))"),
+                                values.nextOption("shift", "1", "-1"));
+            case 4 ->
+                "'bucket_script':{%s,'script':%s}"
+                        .formatted(
+                                variables,
+                                values.selectOne(
+                                        "'params.a / params.b * 100'",
+                                        "'params.b > 9 ? Math.abs(params.a) : 0.5'",
+                                        "{'source':'params.a - params.c','params':{'c':2.5}}"));
+            case 5 ->
+                "'bucket_selector':{%s,'script':'%s'}"
+                        .formatted(variables, values.selectOne("params.a > 20", "params.a < 100 && params.b != 0"));
+            default ->
+                "'bucket_sort':{'sort':[{'%s':'%s'},'_key']%s%s}"
+                        .formatted(
+                                path,
+                                values.selectOne("asc", "desc"),
+                                values.nextOption("size", "3"),
+                                values.nextOption("from", "1"));
+        };
+        return ("{'size':0,'aggs':{'weeks':{'date_histogram':{'field':'time','calendar_interval':'week'},'aggs':{'sum':{'sum':{'field':'count'}},'max':{'max':{'field':'ratio'}},"
+                                + "'stats':{'stats':{'field':'count'}},'errors':{'filter':{'match':{'message':'error'}},'aggs':{'sum':{'sum':{'field':'count'}}}},'result':{"
+                                + pipeline + "}}},"
+                                + "'summary':{'" + values.selectOne("avg", "sum", "min", "max", "stats")
+                                + "_bucket':{'buckets_path':'weeks>" + values.selectOne("_count", "sum", "stats.min")
+                                + "'}}}")
+                        .replace('\'', '"')
+                + values.nextOption("query", queries.createQuery(1)) + "}";
+    }
+
+    /** Collapsing, phrase prefixes and {@code multi_terms}. */
+    static String createGroupingRequest(RandomQueries queries) {
+        RandomValues values = queries.values();
+        String level = queries.isDynamic() ? "level.keyword" : "level";
+        return switch (values.nextInt(3)) {
+            case 0 ->
+                "{\"collapse\":{\"field\":\"%s\"},\"sort\":[{\"time\":\"%s\"},\"uid\"]%s%s}"
+                        .formatted(
+                                level,
+                                values.selectOne("asc", "desc"),
+                                values.nextOption("from", "2"),
+                                values.nextOption("query", queries.createQuery(1)));
+            case 1 ->
+                "{\"sort\":\"uid\",\"query\":{\"match_phrase_prefix\":{\"message\":{\"query\":%s%s}}}}"
+                        .formatted(
+                                RandomValues.quoteText(values.selectOne("", values.nextText(2) + " ")
+                                        + values.selectOne("e", "err", "Time", "disk", "zz")),
+                                values.nextOption("slop", "1"));
+            default ->
+                "{\"size\":0,\"aggs\":{\"a\":{\"multi_terms\":{\"shard_size\":5000,\"terms\":[{\"field\":\"%s\"},{\"field\":\"%s\"}]%s%s},\"aggs\":{\"m\":{\"max\":{\"field\":\"uid\"}}}}}}"
+                        .formatted(
+                                level,
+                                values.selectOne("ok", "load", "client.port"),
+                                values.nextOption("size", "3", "50"),
+                                values.nextOption("order", "{\"_key\":\"desc\"}", "{\"m\":\"desc\"}"));
+        };
     }
 
     /** Reads all pages of a sort whose first key has many ties, and returns the {@code uid} of each hit. */

@@ -37,6 +37,8 @@ class ShardCountIndependenceIT {
             RandomRequests::createAggregationRequest,
             RandomRequests::createBucketDetailsRequest,
             RandomRequests::createSortRequest,
+            RandomRequests::createPipelineRequest,
+            RandomRequests::createGroupingRequest,
             ShardCountIndependenceIT::createApproximationRequest);
 
     private record Request(String target, String body) {}

@@ -39,6 +39,11 @@ public record Hit(
         writer.writeVarInt(shardIndex).writeVarInt(document).writeInt(Float.floatToRawIntBits(score));
     }
 
+    /** Returns the value by which a search {@link HitOrder#collapses collapses} its hits. */
+    public @Nullable TypedValue getGroup() {
+        return sortValues[sortValues.length - 1];
+    }
+
     public long estimateHeapBytes() {
         long byteCount = 64;
         for (TypedValue value : sortValues) {

@@ -5,14 +5,21 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
 import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.TypedValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The total order of a search's hits: by the sort keys, then by shard, then by document number. */
-public record HitOrder(List<SortKey> keys) implements Comparator<Hit> {
+/** The total order of a search's hits: by the sort keys, then by shard, then by document number.
+ *
+ * @param collapses whether only the first hit of each value of the last key is kept. Responses omit that key.
+ */
+public record HitOrder(List<SortKey> keys, boolean collapses) implements Comparator<Hit> {
     private static final int MAX_KEY_COUNT = 16;
 
     public static HitOrder parse(@Nullable JsonNode definition) {
@@ -25,7 +32,25 @@ public record HitOrder(List<SortKey> keys) implements Comparator<Hit> {
             throw JsonFields.createError(
                     "[sort] has [" + keys.size() + "] keys, which exceeds the limit of [" + MAX_KEY_COUNT + "]");
         }
-        return new HitOrder(keys);
+        return new HitOrder(keys, false);
+    }
+
+    public HitOrder withCollapseField(String field) {
+        ObjectNode options = Json.MAPPER.createObjectNode();
+        return new HitOrder(
+                Stream.concat(keys.stream(), Stream.of(SortKey.parse(field, options)))
+                        .toList(),
+                true);
+    }
+
+    /** Returns an empty map whose keys are values of {@link Hit#getGroup}. */
+    public static Map<@Nullable TypedValue, Hit> createGroupMap() {
+        return new TreeMap<>((left, right) -> TypedValue.compareOptional(left, right, false, false));
+    }
+
+    /** Returns the keys that the request named. */
+    public List<SortKey> getRequestedKeys() {
+        return collapses ? keys.subList(0, keys.size() - 1) : keys;
     }
 
     private static void visitKeys(@Nullable JsonNode definition, BiConsumer<String, ObjectNode> visitor) {
@@ -53,7 +78,7 @@ public record HitOrder(List<SortKey> keys) implements Comparator<Hit> {
 
     /** Returns whether this is the default order, for which hits show no sort values. */
     public boolean isByRelevance() {
-        return keys.size() == 1 && startsWithRelevance();
+        return getRequestedKeys().size() == 1 && startsWithRelevance();
     }
 
     public boolean startsWithRelevance() {

@@ -26,7 +26,7 @@ public final class SortValueWriter {
     public SortValueWriter(HitOrder order, FieldTypes types, DocumentPositions positions) {
         this.order = order;
         this.positions = positions;
-        this.formats = order.keys().stream()
+        this.formats = order.getRequestedKeys().stream()
                 .map(key -> new SortValueFormat(
                         key,
                         Objects.requireNonNullElse(types.findFormat(key.getField()), FieldFormat.ofType(ValueType.DATE))

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TypedValue;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.NumericUtils;
@@ -19,6 +21,7 @@ public final class TopHits {
     private final int capacity;
 
     private final PriorityQueue<Hit> queue;
+    private final Map<@Nullable TypedValue, Hit> hitsByGroup = HitOrder.createGroupMap();
     private final SearchTask task;
     private long reservedBytes;
     private final @Nullable HitBound after;
@@ -127,10 +130,20 @@ public final class TopHits {
                 || (bottom != null && order.compare(hit, bottom.hit) >= 0)) {
             return;
         }
+        Hit rival = order.collapses() ? hitsByGroup.get(hit.getGroup()) : null;
+        if (rival != null && (order.compare(rival, hit) < 0 || !queue.remove(rival))) {
+            return;
+        }
+        if (order.collapses()) {
+            hitsByGroup.put(hit.getGroup(), hit);
+        }
         queue.add(hit);
         if (queue.size() > capacity) {
-            queue.remove();
-        } else if (queue.size() % 64 == 0) {
+            Hit evicted = queue.remove();
+            if (order.collapses()) {
+                hitsByGroup.remove(evicted.getGroup());
+            }
+        } else if (rival == null && queue.size() % 64 == 0) {
             task.reserveBytes(64 * hit.estimateHeapBytes());
             reservedBytes += 64 * hit.estimateHeapBytes();
         }

@@ -1,0 +1,174 @@
+package io.seqstore.search.aggregation.pipeline;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.ValueType;
+import io.seqstore.search.query.sort.HitOrder;
+import io.seqstore.search.query.sort.SortKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.text.ParseException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.apache.lucene.expressions.Expression;
+import org.apache.lucene.expressions.js.JavascriptCompiler;
+import org.apache.lucene.search.DoubleValues;
+import org.apache.lucene.util.BytesRef;
+
+/** {@code bucket_script}, {@code bucket_selector} and {@code bucket_sort}. A script is one arithmetic expression. */
+final class BucketOperations {
+    /** The compiler recurses, at worst for each character. */
+    private static final int MAX_SCRIPT_LENGTH = 512;
+
+    private static final Cache<String, Expression> EXPRESSIONS =
+            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+
+    private BucketOperations() {}
+
+    static Pipeline.Operation parse(String type, JsonFields fields, Function<String, BucketPath> paths) {
+        if (type.equals("bucket_sort")) {
+            return parseSort(fields, paths);
+        }
+        JsonNode definitions = fields.requireNode("buckets_path");
+        Map<String, BucketPath> variables = new HashMap<>();
+        if (definitions.isObject()) {
+            definitions.forEachEntry((name, path) -> variables.put(name, paths.apply(path.asText())));
+        } else {
+            fields.getStrings("buckets_path")
+                    .forEach(path -> variables.put(
+                            "_value" + (definitions.isArray() ? variables.size() : ""), paths.apply(path)));
+        }
+        ToDoubleFunction<JsonNode> script = parseScript(fields.requireNode("script"), variables);
+        if (type.equals("bucket_selector")) {
+            return (buckets, _) -> buckets.removeIf(bucket -> script.applyAsDouble(bucket) == 0);
+        }
+        return (buckets, output) -> buckets.stream()
+                .filter(bucket -> variables.values().stream()
+                        .noneMatch(
+                                path -> path.gapPolicy().equals("skip") && Double.isNaN(path.readValueOrNaN(bucket))))
+                .forEach(bucket -> output.addValue(bucket, script.applyAsDouble(bucket)));
+    }
+
+    private static ToDoubleFunction<JsonNode> parseScript(JsonNode definition, Map<String, BucketPath> variables) {
+        JsonFields fields = new JsonFields(
+                "script",
+                definition.isObject()
+                        ? definition
+                        : Json.MAPPER.createObjectNode().set("source", definition));
+        fields.getChoice("lang", "painless", "expression");
+        JsonNode constants = Objects.requireNonNullElse(fields.getNode("params"), MissingNode.getInstance());
+        String source = fields.requireString("source");
+        fields.rejectUnreadKeys();
+        if (source.length() > MAX_SCRIPT_LENGTH) {
+            throw StoreException.ofIllegalArgument(
+                    "[script] exceeds the limit of [" + MAX_SCRIPT_LENGTH + "] characters");
+        }
+        Expression expression = EXPRESSIONS.get(source, BucketOperations::compileScript);
+        List<ToDoubleFunction<JsonNode>> arguments = Stream.of(expression.variables)
+                .<ToDoubleFunction<JsonNode>>map(variable -> {
+                    String name = variable.replaceFirst("^params(?:\\.(.+)|\\['(.+)'])$", "$1$2");
+                    BucketPath path = variables.get(name);
+                    if (path == null && !constants.path(name).isNumber()) {
+                        throw StoreException.ofIllegalArgument("[script] uses [" + variable
+                                + "], which is neither in [buckets_path] nor a number in [params]");
+                    }
+                    return path != null
+                            ? path::readValueOrNaN
+                            : _ -> constants.path(name).asDouble();
+                })
+                .toList();
+        return bucket -> evaluateExpression(
+                expression, arguments.stream().mapToDouble(argument -> argument.applyAsDouble(bucket)));
+    }
+
+    private static Expression compileScript(String source) {
+        try {
+            return JavascriptCompiler.compile(source.strip()
+                    .replaceAll("^return\\b|;$", "")
+                    .replace("Math.log(", "ln(")
+                    .replace("Math.", ""));
+        } catch (ParseException | IllegalArgumentException | IllegalStateException e) {
+            throw new StoreException(
+                    400,
+                    "script_exception",
+                    "[script] must be one arithmetic expression, but is [" + source + "]: " + e.getMessage(),
+                    e);
+        }
+    }
+
+    private static double evaluateExpression(Expression expression, DoubleStream arguments) {
+        try {
+            DoubleValues[] values = arguments
+                    .mapToObj(argument -> DoubleValues.withDefault(DoubleValues.EMPTY, argument))
+                    .toArray(DoubleValues[]::new);
+            for (DoubleValues value : values) {
+                value.advanceExact(0);
+            }
+            return expression.evaluate(values);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Pipeline.Operation parseSort(JsonFields fields, Function<String, BucketPath> paths) {
+        List<SortKey> keys = fields.getNode("sort") == null
+                ? List.of()
+                : HitOrder.parse(fields.getNode("sort")).keys();
+        List<BucketPath> metrics = new ArrayList<>();
+        Comparator<JsonNode> order = (_, _) -> 0;
+        for (SortKey key : keys) {
+            if (key.name().equals("_key")) {
+                Comparator<JsonNode> ascending = Comparator.comparing(bucket -> toComparableKey(bucket.path("key")));
+                order = order.thenComparing(key.descending() ? ascending.reversed() : ascending);
+            } else {
+                BucketPath path = paths.apply(key.name());
+                metrics.add(path);
+                order = order.thenComparingDouble(
+                        bucket -> (key.descending() ? -1 : 1) * path.readValueOrNaN(bucket) + 0.0);
+            }
+        }
+        int from = fields.getInt("from", 0, 0);
+        int size = fields.getInt("size", Integer.MAX_VALUE, 1);
+        Comparator<JsonNode> completeOrder = order;
+        return (buckets, _) -> {
+            List<ObjectNode> selected = buckets.stream()
+
+                    // As in Elasticsearch, only a bucket that has none of the sort values is a gap.
+                    .filter(bucket -> metrics.isEmpty()
+                            || metrics.size() < keys.size()
+                            || !metrics.stream()
+                                    .allMatch(path -> path.gapPolicy().equals("skip")
+                                            && Double.isNaN(path.readValueOrNaN(bucket))))
+                    .sorted(completeOrder)
+                    .skip(from)
+                    .limit(size)
+                    .toList();
+            buckets.clear();
+            buckets.addAll(selected);
+        };
+    }
+
+    private static TypedValue toComparableKey(JsonNode key) {
+        if (key.isContainerNode()) {
+            throw StoreException.ofIllegalArgument("[bucket_sort] cannot sort by the compound [_key] " + key);
+        }
+        return key.isNumber()
+                ? TypedValue.ofJsonNumber(key)
+                : TypedValue.ofBytes(ValueType.STRING, new BytesRef(key.asText()));
+    }
+}

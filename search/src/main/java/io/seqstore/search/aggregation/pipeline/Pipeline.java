@@ -1,0 +1,132 @@
+package io.seqstore.search.aggregation.pipeline;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueType;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pipeline aggregation. It edits rendered JSON, so it works below and beside every kind of bucket aggregation.
+ *
+ * @param inputs the paths that it reads
+ */
+public record Pipeline(
+        String name,
+        String type,
+        List<BucketPath> inputs,
+        Operation operation,
+        @Nullable JsonNode meta,
+        @Nullable String numberPattern) {
+    /** The types that read and write the objects beside them. The others process the buckets of their parent. */
+    private static final Set<String> SIBLING_TYPES =
+            Set.of("avg_bucket", "sum_bucket", "min_bucket", "max_bucket", "stats_bucket");
+
+    private static final Set<String> SERIES_TYPES = Set.of("derivative", "cumulative_sum", "serial_diff", "moving_fn");
+    private static final Set<String> BUCKET_TYPES = Set.of("bucket_script", "bucket_selector", "bucket_sort");
+
+    private static final int RESULT_BYTES = 256;
+
+    interface Operation {
+        /** @param objects the parent's buckets, which it may reorder and remove, or the one object that holds the siblings */
+        void apply(List<ObjectNode> objects, Output output);
+    }
+
+    /** Adds the result of the pipeline to a bucket. */
+    record Output(Pipeline pipeline, boolean typedKeys, SearchTask task) {
+        ObjectNode addResult(ObjectNode bucket, String typeName) {
+            task.reserveBytes(RESULT_BYTES);
+            ObjectNode result = bucket.putObject(typedKeys ? typeName + "#" + pipeline.name : pipeline.name);
+            return pipeline.meta == null ? result : result.set("meta", pipeline.meta);
+        }
+
+        void addValue(ObjectNode bucket, double value) {
+            putNumber(addResult(bucket, "simple_value"), "value", value);
+        }
+
+        void putNumber(ObjectNode result, String key, double value) {
+            result.put(key, Double.isFinite(value) ? Double.valueOf(value) : null);
+            if (pipeline.numberPattern != null && Double.isFinite(value)) {
+                result.put(
+                        key + "_as_string",
+                        new ValueFormat(FieldFormat.ofType(ValueType.DOUBLE), pipeline.numberPattern, ZoneOffset.UTC)
+                                .formatDouble(value));
+            }
+        }
+    }
+
+    public static boolean isPipelineType(String type) {
+        return SIBLING_TYPES.contains(type) || SERIES_TYPES.contains(type) || BUCKET_TYPES.contains(type);
+    }
+
+    /** @param parentType the type of the enclosing aggregation, or "" at the top level */
+    public static Pipeline parse(String name, String type, JsonNode body, @Nullable JsonNode meta, String parentType) {
+        if (SERIES_TYPES.contains(type)
+                ? !parentType.endsWith("histogram")
+                : BUCKET_TYPES.contains(type) && Set.of("", "filter", "missing").contains(parentType)) {
+            throw StoreException.ofIllegalArgument("[" + type + "] aggregation [" + name + "] must be inside "
+                    + (SERIES_TYPES.contains(type)
+                            ? "a histogram or date_histogram"
+                            : "an aggregation with several buckets"));
+        }
+        JsonFields fields = new JsonFields(type, body);
+        String gapPolicy = type.equals("cumulative_sum")
+                ? "insert_zeros"
+                : fields.getChoice("gap_policy", "skip", "insert_zeros", "keep_values");
+        List<BucketPath> inputs = new ArrayList<>();
+        Function<String, BucketPath> paths = text -> {
+            inputs.add(BucketPath.parse(text, gapPolicy));
+            return inputs.getLast();
+        };
+        Operation operation = BUCKET_TYPES.contains(type)
+                ? BucketOperations.parse(type, fields, paths)
+                : SeriesOperations.parse(
+                        type, fields, paths.apply(String.join(",", fields.getStrings("buckets_path"))));
+        Pipeline pipeline = new Pipeline(name, type, inputs, operation, meta, fields.getString("format"));
+        fields.rejectUnreadKeys();
+        return pipeline;
+    }
+
+    /** Returns {@code pipelines} so that each follows those that it reads. Throws status 400 for an unknown name or a cycle. */
+    public static List<Pipeline> orderByDependency(List<Pipeline> pipelines, Collection<String> siblingNames) {
+        Set<String> available = new HashSet<>(siblingNames);
+        available.addAll(List.of("_count", "_key"));
+        List<Pipeline> remaining = new ArrayList<>(pipelines);
+        List<Pipeline> ordered = new ArrayList<>();
+        while (!remaining.isEmpty()) {
+            Pipeline next = remaining.stream()
+                    .filter(pipeline -> pipeline.inputs.stream()
+                            .map(BucketPath::getFirstName)
+                            .allMatch(available::contains))
+                    .findFirst()
+                    .orElseThrow(() -> StoreException.ofIllegalArgument("[buckets_path] of ["
+                            + remaining.getFirst().name + "] names an unknown aggregation, or is part of a cycle"));
+            remaining.remove(next);
+            ordered.add(next);
+            available.add(next.name);
+        }
+        return ordered;
+    }
+
+    /** @param buckets see {@link Operation#apply} */
+    public void applyTo(List<ObjectNode> buckets, boolean typedKeys, SearchTask task) {
+        task.checkActive();
+        Output output = new Output(this, typedKeys, task);
+        if (SIBLING_TYPES.contains(type)) {
+            buckets.forEach(bucket -> operation.apply(List.of(bucket), output));
+        } else {
+            operation.apply(buckets, output);
+        }
+    }
+}

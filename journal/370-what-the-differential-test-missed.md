@@ -34,7 +34,8 @@ Against the server of 0.1.0, with seed 1:
 | Paging, shard failures | Both fail |
 | One shard against several | 221 of 600; paging fails too |
 
-A first percentile test with 30,000 values passed on 0.1.0: the merge fails only when nodes hold about as many values as the exact limit.
+The wider test does not find the 500 of `percentiles`. Three versions of it passed on 0.1.0: with 30,000 values, with 8,000, and with 1,200 buckets of 4,000 to 8,000 values.
+A script against three nodes of 0.1.0 got one error in 780 requests over six data sets, and did not record its cause. The t-digest that threw is gone (journal 372).
 
 ## Found in the new code
 

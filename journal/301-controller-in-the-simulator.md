@@ -38,10 +38,34 @@ then brought back the previous file, the node counted as restored from an image,
 
 ## Mutations
 
-MUTATIONS
+| Mutation | First caught by |
+|---|---|
+| A superseded entry is applied, or its plan is answered | Seed 2, both |
+| The leader keeps a plan that was not committed | Seed 56 |
+| Pending shards are not logged | Seed 182 |
+| A follower's planner ignores unpublished records | Seed 6, as deleted files of an in-sync copy |
+| A node gets the deltas without the first | Seed 0: the node stops |
+| No checksum of the result on controllers, or on nodes | A scenario each, with a build that misreads a node name |
+| A version is read without confirming the leadership | Seed 542 |
+| No heartbeat timeout; a suspicion never ends | Seeds 23 and 2 |
+| The Raft log is not fsynced | Seed 83. In 15 of the first 21 failures with Raft in every seed, the nodes' witnesses stopped the cluster; in 6, a decision was replaced. |
+| A replaced disk votes at once | Seed 921 |
+
+With Raft in every seed, 15,000 seeds passed: 54,896 elections and 10,591 rejoins with an empty or old disk. A larger run found one bug of the
+simulator itself: a command that waited for its commit ran other events inside a client's request.
+
+A mutant needs 20 s or more to find a seed above 150, mostly for compiling the classes that it loads again, so `MutationTest` now starts with the last known seed.
 
 ## Size
 
 `controller` was meant to shrink, and has grown. Lines of code without comments and imports:
 
-SIZE
+| Package | 0.1.0 | Now |
+|---|---|---|
+| `raft`, `recovery` | 1,804 | 1,973 |
+| `state` | 1,184 | 1,819 |
+| Everything else | 2,065 | 2,528 |
+| Total | 5,053 | 6,320 |
+
+I had expected a smaller Raft adapter to pay for the rest. It now contains the log storage that Ratis used to provide, `state` has gained the record
+layer and the new promotion rules, and the ports are new. Only the dependencies shrank, from 21 MB to 0.2 MB.

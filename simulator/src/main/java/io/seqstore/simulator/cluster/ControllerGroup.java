@@ -92,7 +92,8 @@ public final class ControllerGroup extends SimulatedController {
 
     @Override
     public void submitCommand(Command command) {
-        commitCommand(command);
+        // A commit that waits runs other events, which the caller does not expect.
+        scheduler.scheduleEvent(0, () -> commitCommand(command));
     }
 
     @Override

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.simulator.Simulation;
 import io.seqstore.simulator.check.InvariantViolation;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Properties;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -18,6 +25,29 @@ import org.junit.platform.commons.support.ReflectionSupport;
 /** Shows that the simulator's checks can fail: each mutation must break a run that otherwise passes. */
 class MutationTest {
     private static final int MAX_SEED_COUNT = 10_000;
+
+    /** The seed that last caught each mutation. It is tried first, and only saves time. */
+    private static final Properties SEEDS = new Properties();
+
+    private static final String SEED_FILE_NAME = "mutation-seeds.properties";
+
+    @BeforeAll
+    static void readSeeds() throws IOException {
+        try (var input = MutationTest.class.getResourceAsStream("/" + SEED_FILE_NAME)) {
+            SEEDS.load(input);
+        }
+    }
+
+    @AfterAll
+    static void writeSeeds() throws IOException {
+        Files.write(
+                Path.of("target", SEED_FILE_NAME),
+                Stream.of(Mutation.values())
+                        .filter(mutation -> mutation.scenario == null && SEEDS.containsKey(mutation.name()))
+                        .map(mutation -> mutation + "=" + SEEDS.getProperty(mutation.name()))
+                        .sorted()
+                        .toList());
+    }
 
     @ParameterizedTest
     @EnumSource(Mutation.class)
@@ -42,13 +72,16 @@ class MutationTest {
 
     private static void assertSomeSeedFails(Mutation mutation, ClassLoader loader) throws ReflectiveOperationException {
         Method runSeed = loader.loadClass(Simulation.class.getName()).getMethod("runSeed", long.class, Consumer.class);
-        for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
+        long knownSeed = Long.parseLong(SEEDS.getProperty(mutation.name(), "0"));
+        for (long seed : LongStream.concat(LongStream.of(knownSeed), LongStream.range(0, MAX_SEED_COUNT))
+                .toArray()) {
             try {
                 runSeed.invoke(null, seed, null);
             } catch (InvocationTargetException failure) {
                 Throwable cause = failure.getCause();
                 if (cause.getClass().getName().equals(InvariantViolation.class.getName())) {
                     Simulation.runSeed(seed, null);
+                    SEEDS.setProperty(mutation.name(), Long.toString(seed));
                     System.out.println(
                             mutation + " | " + seed + " | " + cause.getMessage().split(": \\[|\n", 2)[0]);
                     return;

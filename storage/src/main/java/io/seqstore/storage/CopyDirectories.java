@@ -81,9 +81,13 @@ final class CopyDirectories {
                 .toList();
     }
 
-    /** Returns the manifest and deletes the files that it does not list, or returns null if there is no usable copy. */
+    /**
+     * Returns the manifest and deletes the files that it does not list, or returns null if there is no usable copy.
+     *
+     * @param flushedPosition the log may lack the copy's records through this position
+     */
     @Nullable
-    Manifest recoverDirectory(CopyDirectory directory) throws IOException {
+    Manifest recoverDirectory(CopyDirectory directory, long flushedPosition) throws IOException {
         // After a process crash, the last rename may be visible without being durable.
         disk.syncDirectory(directory.path());
         List<String> names = disk.listNames(directory.path());
@@ -101,6 +105,12 @@ final class CopyDirectories {
         }
         try {
             Manifest manifest = Manifest.readFile(directory);
+            if (manifest.walPosition() < flushedPosition) {
+                // The log position would otherwise prove to the controllers that these files are current.
+                throw new CorruptDataException(
+                        directory.path() + " is older than the write-ahead log: its manifest has walPosition="
+                                + manifest.walPosition() + ", expected at least " + flushedPosition);
+            }
             Set<Path> listedPaths = verifyFileLengths(directory, manifest.files());
             for (String name : names) {
                 if (CopyDirectory.isDataFileName(name)

@@ -148,6 +148,7 @@ final class CopyWriter implements Closeable {
         context.wal.commitThrough(newManifest.walPosition());
         directory.disk().syncDirectory(directory.path());
         newManifest.writeFile(directory);
+        context.wal.recordFlush(log.getShardId(), newManifest.walPosition());
         manifest = dropTail(newManifest);
     }
 

@@ -82,6 +82,10 @@ final class LoggedState {
         repair = new PredecessorRepair(globalCheckpoint, this::findVersion);
     }
 
+    ShardId getShardId() {
+        return shardId;
+    }
+
     synchronized CopyState getState() {
         return new CopyState(
                 copyId,

@@ -107,6 +107,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
         // The copy pins the log until its deletion is durable.
         directories.deleteDirectory(directories.resolveDirectory(shardId));
         copies.remove(shardId);
+        context.wal.removeShard(shardId);
         context.unrecoveredRanges.remove(shardId);
     }
 

@@ -53,10 +53,11 @@ final class StorageRecovery implements WalVisitor {
         StorageRecovery recovery = new StorageRecovery(context, directories.listShards());
         for (ShardId shardId : recovery.shardIds) {
             CopyDirectory directory = directories.resolveDirectory(shardId);
-            Manifest manifest = directories.recoverDirectory(directory);
+            Manifest manifest = directories.recoverDirectory(directory, context.wal.getFlushedPosition(shardId));
             if (manifest != null) {
                 recovery.copies.put(shardId, new StoredCopy(shardId, directory, context, manifest));
                 recovery.manifestPositions.put(shardId, manifest.walPosition());
+                context.wal.recordFlush(shardId, manifest.walPosition());
             }
         }
         context.wal.recover(

@@ -8,6 +8,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,32 @@ class FailedCopyTest {
         test.disk.deleteRecursively(test.findFiles(".wal").getFirst());
         test.restartProcess();
         assertThat(test.storage.listCorruptCopies()).containsExactly(FAILED_SHARD_ID);
+    }
+
+    @Test
+    void copyThatIsOlderThanTheLogIsCorrupt(@TempDir Path directory, @TempDir Path backups) throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        Path copyPath;
+        try (NodeStorage storage = NodeStorage.open(new LocalDisk(), directory, StorageConfig.ofTiny())) {
+            StoredCopy copy = storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());
+            copyPath = copy.getDirectory();
+            Files.copy(
+                    copyPath.resolve(Manifest.FILE_NAME),
+                    Files.createDirectory(backups.resolve("old")).resolve(Manifest.FILE_NAME));
+            failedModel.writeStableBatches(storage, copy, 3, random);
+        }
+
+        // The log must remember the copy during a run without its directory.
+        Files.move(copyPath, backups.resolve("current"));
+        try (NodeStorage storage = NodeStorage.open(new LocalDisk(), directory, StorageConfig.ofTiny())) {
+            StoredCopy other = storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
+            new CopyModel().writeStableBatches(storage, other, 3, random);
+        }
+
+        Files.move(backups.resolve("old"), copyPath);
+        try (NodeStorage storage = NodeStorage.open(new LocalDisk(), directory, StorageConfig.ofTiny())) {
+            assertThat(storage.listCorruptCopies()).containsExactly(FAILED_SHARD_ID);
+        }
     }
 
     @Test

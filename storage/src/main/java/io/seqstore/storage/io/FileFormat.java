@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * version of one also needs a new version of {@link #MANIFEST}, and a new log format one of {@link #WAL_CONTROL}.
  */
 public enum FileFormat {
-    WAL_CONTROL("SQWC", 1),
+    WAL_CONTROL("SQWC", 2),
     MANIFEST("SQMF", 2),
     SEGMENT("SQSG", 1),
     SEGMENT_INDEX("SQSI", 1),

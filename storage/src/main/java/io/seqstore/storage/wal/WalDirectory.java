@@ -1,6 +1,7 @@
 package io.seqstore.storage.wal;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.FileFormat;
@@ -8,9 +9,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,7 @@ final class WalDirectory {
     private volatile long firstRecyclablePosition;
 
     private volatile List<RetainedFile> retainedFiles = List.of();
+    private final Map<ShardId, Long> flushedPositions = new ConcurrentSkipListMap<>();
 
     /** Creates the log in {@code newFormat} if it is absent, unless that is null. */
     WalDirectory(Disk disk, Path directory, @Nullable WalFormat newFormat) throws IOException {
@@ -44,13 +49,17 @@ final class WalDirectory {
         Path controlPath = directory.resolve(CONTROL_FILE_NAME);
         if (newFormat != null && files.isEmpty() && !disk.exists(controlPath)) {
             format = newFormat;
-            writeControlFile(disk, directory, format, 0, List.of());
+            writeControlFile(disk, directory, format, 0, List.of(), Map.of());
         } else {
             disk.syncDirectory(directory);
             WireReader reader = FileFormat.WAL_CONTROL.readFile(disk, controlPath);
             format = new WalFormat(reader.readInt(), reader.readInt());
             firstPosition = reader.readLong();
             retainedFiles = reader.readList(RetainedFile::readFrom);
+            if (reader.hasRemaining()) { // Version 1 ends here.
+                reader.readList(fields -> Map.entry(fields.readShardId(), fields.readLong()))
+                        .forEach(entry -> flushedPositions.put(entry.getKey(), entry.getValue()));
+            }
         }
         liveFiles.addAll(files);
         retireFiles();
@@ -69,7 +78,7 @@ final class WalDirectory {
                 }
             }
         }
-        writeControlFile(disk, directory, format, files.isEmpty() ? 0 : files.getFirst(), List.of());
+        writeControlFile(disk, directory, format, files.isEmpty() ? 0 : files.getFirst(), List.of(), Map.of());
     }
 
     WalFormat getFormat() {
@@ -78,6 +87,10 @@ final class WalDirectory {
 
     long getFirstPosition() {
         return firstPosition;
+    }
+
+    Map<ShardId, Long> getFlushedPositions() {
+        return flushedPositions;
     }
 
     /** Replays all files and returns the end position of the log. */
@@ -135,7 +148,7 @@ final class WalDirectory {
         }
         List<RetainedFile> newRetainedFiles = selectRetainedFiles(newFirstPosition, retainedRanges);
         if (newFirstPosition > firstPosition || newRetainedFiles.size() < retainedFiles.size()) {
-            writeControlFile(disk, directory, format, newFirstPosition, newRetainedFiles);
+            writeControlFile(disk, directory, format, newFirstPosition, newRetainedFiles, flushedPositions);
             retainedFiles = newRetainedFiles;
             firstPosition = newFirstPosition;
             FaultPoints.hit("wal.trim_committed");
@@ -178,14 +191,24 @@ final class WalDirectory {
     }
 
     private static void writeControlFile(
-            Disk disk, Path directory, WalFormat format, long position, List<RetainedFile> files) throws IOException {
+            Disk disk,
+            Path directory,
+            WalFormat format,
+            long position,
+            List<RetainedFile> files,
+            Map<ShardId, Long> flushedPositions)
+            throws IOException {
         FileFormat.WAL_CONTROL.writeFile(
                 disk,
                 directory.resolve(CONTROL_FILE_NAME),
                 writer -> writer.writeInt(format.salt())
                         .writeInt(format.sectorBytes())
                         .writeLong(position)
-                        .writeCollection(files, RetainedFile::writeTo));
+                        .writeCollection(files, RetainedFile::writeTo)
+                        .writeCollection(
+                                new TreeMap<>(flushedPositions).entrySet(),
+                                (entry, fields) ->
+                                        fields.writeShardId(entry.getKey()).writeLong(entry.getValue())));
     }
 
     private WalFile openFile(long startPosition) throws IOException {

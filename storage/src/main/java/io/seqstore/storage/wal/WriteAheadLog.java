@@ -1,6 +1,7 @@
 package io.seqstore.storage.wal;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.ShardId;
 import io.seqstore.storage.io.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -84,9 +85,11 @@ public final class WriteAheadLog implements Closeable {
     /**
      * Replays the log. Every record is durable before {@code visitor} receives it.
      *
-     * @param minimumEndPosition a position known to have been durable; a shorter log is corrupt
+     * @param knownPosition a position known to have been durable, as each flushed one is; a shorter log is corrupt
      */
-    public void recover(WalVisitor visitor, long minimumEndPosition) throws IOException {
+    public void recover(WalVisitor visitor, long knownPosition) throws IOException {
+        long minimumEndPosition =
+                directory.getFlushedPositions().values().stream().reduce(knownPosition, Math::max);
         long endPosition = directory.replayFiles(visitor);
         if (endPosition < minimumEndPosition) {
             visitor.onCorruption(
@@ -217,6 +220,21 @@ public final class WriteAheadLog implements Closeable {
         synchronized (trimLock) {
             directory.trimFiles(position, retainedRanges);
         }
+    }
+
+    /** Has each later {@link #trimTo} store that the shard's copy has a durable manifest at {@code position}. */
+    public void recordFlush(ShardId shardId, long position) {
+        directory.getFlushedPositions().put(shardId, position);
+    }
+
+    /** Returns the position through which the log may have released the records of the shard's copy. */
+    public long getFlushedPosition(ShardId shardId) {
+        return directory.getFlushedPositions().getOrDefault(shardId, 0L);
+    }
+
+    /** Forgets the flushed position of a copy that is durably deleted. */
+    public void removeShard(ShardId shardId) {
+        directory.getFlushedPositions().remove(shardId);
     }
 
     /** Deletes released files instead of keeping them for reuse. */

@@ -23,11 +23,15 @@ Seeds are those of the test at the time.
 
 The last two, and the self-election, follow from the rule of 0.1.0 too.
 
-## What remains
+## Five voters wait for all too
 
-Both need five or more voters, and a member that opens without an answer from all. A node's witness still stops a log that lacks an entry that the node has seen.
+The first version let a member open without an answer from all: with three voting peers of which one led, or with four intact directories
+after a reboot. Two cases remained, by reasoning; no seed reached them, and the random test had been limited to one image at a time.
 
-- After a reboot, two undetected images and one absent controller can hide an entry. Counting only verified directories would need an operator after
-  every site-wide power loss from which one of five does not return. The random test restores one image at a time.
+- After a reboot, two undetected images and one absent controller can hide an entry.
 - The silent voter may be a candidate that holds the lost vote, paused across the whole restart, and resume in the very term in which another is elected;
-  or a paused leader with an image's lost acknowledgment, while the other three reboot. No seed has reached these. Closing them needs crash vectors in every response.
+  or a paused leader with an image's lost acknowledgment, while the other three reboot.
+
+Crash vectors in every response would close only the second. Waiting for all closes both and removes two rules, so that was chosen, and the test
+restores any minority from images again. The cost: after a site-wide power loss from which one of five does not return, an operator must start
+it with an empty directory, as with three.

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * Keeps a member that may have lost votes or entries from breaking Raft's assumptions.
  *
  * <p>Unless its directory is {@link DirectoryState#CURRENT}, it takes no part in Raft until it has the status of all other
- * voters, or of more than half of them with their leader. Whatever it promised before is known to one
+ * voters. Whatever it promised before is known to one
  * of those. It then starts in their highest term, and supports only candidates, itself included, with a log as advanced as
  * theirs. If most directories were replaced, a committed entry may be in no log, and it also needs an approval. Not
  * thread-safe.
@@ -110,19 +110,8 @@ final class VotingGate {
         List<MemberStatus> reports = findReports(voters.stream());
         boolean majorityReplaced = MemberStatus.isMajorityReplaced(
                 Stream.concat(reports.stream(), Stream.of(ownStatus)).toList());
-        if (reports.size() == otherCount && (!majorityReplaced || approved)) {
-            return true;
-        }
-        // A silent voter may be a leader that still counts a lost acknowledgment, so one of the others must lead.
-        long currentCount = reports.stream().filter(MemberStatus::isCurrent).count();
-        if (currentCount > otherCount / 2
-                && reports.stream().anyMatch(status -> status.leader() && status.term() >= minimumTerm)) {
-            return true;
-        }
-        // After a reboot of all, none can lead first. One image among the directories then still hides no entry.
-        return !ownStatus.isReplaced()
-                && currentCount <= voters.size() / 2
-                && reports.stream().filter(status -> !status.isReplaced()).count() > voters.size() / 2;
+        // A silent voter may be a leader or a candidate that still counts a lost acknowledgment or vote.
+        return reports.size() == otherCount && (!majorityReplaced || approved);
     }
 
     private List<MemberStatus> findReports(Stream<NodeAddress> voters) {

@@ -117,13 +117,13 @@ class RaftGroupTest {
     }
 
     @Test
-    void threeIntactVotersOfFiveSufficeAfterAReboot() {
+    void rebootedVotersOfFiveWaitForTheOneThatMayHoldAnEntry() {
         SimulatedGroup group = createGroup(1, 5);
         group.machines.keySet().forEach(group::losePower);
-        List.of("a", "b", "c").forEach(group::startMember);
+        List.of("a", "b", "c", "d").forEach(group::startMember);
         group.runFor(10_000);
         assertThat(group.findLeader()).isNull();
-        group.startMember("d");
+        group.startMember("e");
         group.commitEntry(8);
     }
 

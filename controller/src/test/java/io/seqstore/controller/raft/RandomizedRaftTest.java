@@ -56,8 +56,6 @@ class RandomizedRaftTest {
         /** The members that have lost data, or never had any, and have not caught up. */
         private final Set<String> damagedNames = new TreeSet<>();
 
-        private final Set<String> imageNames = new TreeSet<>();
-
         private List<NodeAddress> targetVoters;
         private boolean changingVoters;
         private CompletableFuture<?> voterChange = CompletableFuture.completedFuture(null);
@@ -182,7 +180,7 @@ class RandomizedRaftTest {
             });
         }
 
-        /** Only a minority may lose data, and only one by an image. A sole voter survives a corrupt byte. */
+        /** Only a minority may lose data. A sole voter survives a corrupt byte. */
         private void damageDisk(String name, Machine machine) {
             long damagedCount = damagedNames.stream()
                     .filter(other -> isVoter(other) && !other.equals(name))
@@ -198,14 +196,11 @@ class RandomizedRaftTest {
                 group.losePower(name);
             }
             group.killMember(name, random.nextBoolean());
-            imageNames.retainAll(damagedNames);
-            switch (sole ? 0 : random.nextInt(imageNames.isEmpty() ? 3 : 2)) {
+            switch (sole ? 0 : random.nextInt(3)) {
                 case 0 -> corruptByte(machine.disk);
                 case 1 -> machine.disk = new MemoryDisk();
-                default -> {
-                    imageNames.add(name);
+                default ->
                     machine.disk = images.getOrDefault(name, new MemoryDisk()).copyAfterPowerLoss(random);
-                }
             }
             if (random.nextBoolean()) {
                 group.startMember(name);

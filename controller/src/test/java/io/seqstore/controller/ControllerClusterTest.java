@@ -350,6 +350,19 @@ class ControllerClusterTest {
     }
 
     @Test
+    void concurrentChangesOfVotersAllTakeEffect() throws IOException {
+        cluster.startMembers("d", "e");
+        cluster.awaitRegistrations();
+        List<CompletableFuture<ControllerMembership>> changes = List.of(
+                cluster.getClient("a").changeVoters(cluster.getAddress("d"), null),
+                cluster.getClient("b").changeVoters(cluster.getAddress("e"), null));
+        changes.forEach(CompletableFuture::join);
+        assertThat(cluster.getClient("a").changeVoters(null, null).join().voters())
+                .extracting(NodeAddress::name)
+                .containsExactly("a", "b", "c", "d", "e");
+    }
+
+    @Test
     void changedGroupAndModeAfterARebootNeedNoOperator() throws IOException {
         cluster.killMembers("a", "b", "c");
         for (String name : List.of("a", "b", "c")) {

@@ -62,6 +62,17 @@ public final class MicroRaftMember implements Raft {
             return gate.acceptsLog(store.getLog().getLastEntry());
         }
 
+        boolean hasAppliedAllEntries() {
+            return stateMachine.getAppliedIndex()
+                    == store.getLog().getLastEntry().index();
+        }
+
+        /** A leader first commits its entries, so that no append fails. One that cannot commit steps down. */
+        boolean needsNewNode() {
+            return store.isTruncationReversed()
+                    && (hasAppliedAllEntries() || !requireNonNull(node).isLeader());
+        }
+
         boolean hasCommitInTerm() {
             return store.getEntryTerm(stateMachine.getAppliedIndex())
                     == store.getLog().term();
@@ -345,22 +356,19 @@ public final class MicroRaftMember implements Raft {
         current.store.flushVote();
         long votersIndex = node.getNode().getCommittedMembers().getLogIndex();
         current.stateMachine.applyVoterChanges(votersIndex);
-        if (current.store.needsSnapshot(current.stateMachine.getAppliedIndex(), votersIndex)) {
+        if (current.store.needsSnapshot(current.stateMachine.getAppliedIndex(), votersIndex)
+                || current.needsNewNode()) {
             node.getNode().takeSnapshot();
             if (!node.runTasks()) {
                 return false;
-            } else if (current.store.hasManyLargeEntries()) {
-                // MicroRaft keeps a fixed number of compacted entries in memory, whatever their size. A new node has
-                // none.
+            } else if (current.store.hasManyLargeEntries() || current.needsNewNode()) {
+                // MicroRaft retains a fixed number of compacted entries, whatever their size. A new node retains none.
                 closeSession();
                 loop.execute(this::openDirectory);
                 return true;
             }
         }
-        if (!verified
-                && current.isCaughtUp()
-                && current.stateMachine.getAppliedIndex()
-                        == current.store.getLog().getLastEntry().index()) {
+        if (!verified && current.isCaughtUp() && current.hasAppliedAllEntries()) {
             current.store.rewriteLog(DirectoryState.CURRENT);
         }
         voters = resolveVoters(

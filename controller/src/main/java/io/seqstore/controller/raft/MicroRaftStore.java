@@ -41,6 +41,10 @@ final class MicroRaftStore implements RaftStore {
     private @Nullable String votedFor;
     private RaftLog.Snapshot snapshot;
     private long largeEntryBytes;
+    /** The index up to which the node has dropped the entries from its memory. */
+    private long truncatedIndex;
+
+    private boolean truncationReversed;
     private int durableCount;
     private boolean voteChanged;
     private boolean entriesChanged;
@@ -87,6 +91,14 @@ final class MicroRaftStore implements RaftStore {
         return largeEntryBytes > MAX_LARGE_ENTRY_BYTES;
     }
 
+    /**
+     * Returns whether the node counts entries as retained that it has dropped or never had. MicroRaft does so after two
+     * close snapshots, and as a leader then fails on each request to a follower that needs one of them.
+     */
+    boolean isTruncationReversed() {
+        return truncationReversed;
+    }
+
     @Nullable
     IOException getFailure() {
         return failure;
@@ -120,6 +132,7 @@ final class MicroRaftStore implements RaftStore {
         if (minimumTerm > term || votedFor == null) {
             setVote(Math.max(term, minimumTerm), localVoter.getId());
         }
+        truncatedIndex = snapshot.lastEntry().index();
         List<RaftEndpoint> voters = Voter.toEndpoints(snapshot.voters());
         // The log does not keep the endpoint of the candidate, which MicroRaft only compares.
         var candidate = new Voter(
@@ -198,7 +211,10 @@ final class MicroRaftStore implements RaftStore {
 
     /** The snapshot has already replaced these entries. */
     @Override
-    public void truncateLogEntriesUntil(long index) {}
+    public void truncateLogEntriesUntil(long index) {
+        truncationReversed |= index < truncatedIndex;
+        truncatedIndex = index;
+    }
 
     /** The voters of the snapshot determine this. */
     @Override

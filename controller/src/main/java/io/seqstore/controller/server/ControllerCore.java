@@ -67,6 +67,8 @@ public final class ControllerCore {
     private volatile boolean elected;
     private long tickCount;
     private boolean stateChangeInFlight;
+    private CompletableFuture<?> voterChange = CompletableFuture.completedFuture(true);
+    private long voterChangeTerm;
 
     public ControllerCore(
             ControllerOptions options, ControllerPorts ports, Function<Raft.StateMachine, Raft> raftFactory) {
@@ -209,8 +211,11 @@ public final class ControllerCore {
                 .filter(voter -> !voter.name().equals(removedName))
                 .forEach(voter -> voters.put(voter.name(), voter));
         var membership = new ControllerMembership(nodeName, List.copyOf(voters.values()));
-        if (membership.voters().equals(raft.getVoters())) {
+        if (addedAddress == null && removedName == null) {
             return CompletableFuture.completedFuture(membership.encode());
+        } else if (voterChangeTerm == leaderTerm && !voterChange.isDone()) {
+            // Each change names all voters, so it would undo a concurrent one.
+            throw Raft.createUnavailableError(nodeName, "it is changing the voters");
         }
         long liveCount = state.metadata().getNodes().stream()
                 .filter(node -> node.isLive() && voters.containsKey(node.name()))
@@ -219,7 +224,10 @@ public final class ControllerCore {
             throw StoreException.ofIllegalArgument("only " + liveCount + " of the resulting controllers "
                     + voters.keySet() + " are live, which is not a majority");
         }
-        return raft.setVoters(membership.voters()).thenApply(_ -> membership.encode());
+        // Also without a difference, since the voters may be those of an uncommitted change.
+        voterChange = raft.setVoters(membership.voters());
+        voterChangeTerm = leaderTerm;
+        return voterChange.thenApply(_ -> membership.encode());
     }
 
     private void requireLeadership() {

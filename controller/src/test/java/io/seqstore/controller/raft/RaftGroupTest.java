@@ -165,6 +165,44 @@ class RaftGroupTest {
         assertThat(group.getMember(erased).appliedIndex).isPositive();
     }
 
+    /** A restart drops the entries before the snapshot, which MicroRaft's next compaction expects to retain. */
+    @Test
+    void erasedFollowerCatchesUpAfterTwoCloseSnapshots() {
+        SimulatedGroup group = createGroup(1, 3);
+        while (group.getCommittedIndex() < 50) {
+            group.commitEntry(8);
+        }
+        group.runFor(1_000);
+        group.machines.keySet().forEach(name -> group.killMember(name, false));
+        group.snapshotInterval = RaftSettings.DEFAULT_SNAPSHOT_INTERVAL;
+        group.getMachine("c").disk = new MemoryDisk();
+        List.of("a", "b").forEach(group::startMember);
+        group.commitEntry(20 << 20);
+        group.commitEntry(8);
+        group.runFor(1_000);
+
+        group.startMember("c");
+        group.waitUntil(() -> group.isCurrent("c"));
+        group.commitEntry(8);
+    }
+
+    @Test
+    void votersAddedOneAfterTheOtherCatchUp() {
+        SimulatedGroup group = createGroup(1, 3);
+        group.snapshotInterval = RaftSettings.DEFAULT_SNAPSHOT_INTERVAL;
+        group.machines.keySet().forEach(name -> group.killMember(name, false));
+        group.machines.keySet().forEach(group::startMember);
+        group.commitEntry(20 << 20);
+        group.runFor(1_000);
+        addVoters(group, "d");
+        addVoters(group, "e");
+        group.killMember("e", true);
+        group.getMachine("e").disk = new MemoryDisk();
+        group.startMember("e");
+        group.waitUntil(() -> group.isCurrent("e"));
+        group.commitEntry(8);
+    }
+
     @Test
     void termAndVoteAreDurableAtEveryStepOfAnElection() throws IOException {
         SimulatedGroup group = createGroup(1, 3);
@@ -298,7 +336,9 @@ class RaftGroupTest {
             group.startMember(name);
         }
         group.runFor(200);
-        group.join(group.waitForLeader().raft.setVoters(voters));
+        for (int attempt = 0; !group.succeeds(group.waitForLeader().raft.setVoters(voters)); attempt++) {
+            assertThat(attempt).as("attempts to change the voters").isLessThan(2);
+        }
         group.configuredVoters = voters;
         group.waitUntil(() -> group.machines.keySet().stream().allMatch(group::isCurrent));
     }

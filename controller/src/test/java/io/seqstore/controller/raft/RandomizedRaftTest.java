@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,14 +31,16 @@ class RandomizedRaftTest {
     private static final List<String> NAMES = List.of("a", "b", "c", "d", "e");
     private static final int FAULT_COUNT = 80;
 
-    @Test
-    void keepsEveryCommittedEntryAndRecovers() {
+    /** MicroRaft retains a tenth of the interval behind a snapshot, so the smaller one retains a single entry. */
+    @ParameterizedTest
+    @CsvSource({"16, 150", "256, 50"})
+    void keepsEveryCommittedEntryAndRecovers(int snapshotInterval, long defaultSeedCount) {
         long firstSeed = Long.getLong("raft.firstSeed", 0);
         List<String> failures = new ArrayList<>();
-        LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 150))
+        LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", defaultSeedCount))
                 .forEach(seed -> {
                     try {
-                        new Run(seed).runFaults();
+                        new Run(seed, snapshotInterval).runFaults();
                     } catch (AssertionError | RuntimeException e) {
                         failures.add("seed=" + seed + ": " + e + "\n");
                     }
@@ -46,7 +50,9 @@ class RandomizedRaftTest {
 
     @Test
     void seedDeterminesTheRun() {
-        assertThat(new Run(7).runFaults()).isEqualTo(new Run(7).runFaults()).isNotEqualTo(new Run(11).runFaults());
+        assertThat(new Run(7, 16).runFaults())
+                .isEqualTo(new Run(7, 16).runFaults())
+                .isNotEqualTo(new Run(11, 16).runFaults());
     }
 
     private static final class Run {
@@ -60,9 +66,10 @@ class RandomizedRaftTest {
         private boolean changingVoters;
         private CompletableFuture<?> voterChange = CompletableFuture.completedFuture(null);
 
-        Run(long seed) {
+        Run(long seed, int snapshotInterval) {
             int voterCount = List.of(3, 5, 3, 1).get((int) (seed % 4));
             group = new SimulatedGroup(seed, NAMES.subList(0, voterCount).toArray(String[]::new));
+            group.snapshotInterval = snapshotInterval;
             random = group.random;
             targetVoters = group.configuredVoters;
             damagedNames.addAll(NAMES.subList(voterCount, NAMES.size()));

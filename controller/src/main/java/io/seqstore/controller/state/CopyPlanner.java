@@ -108,6 +108,7 @@ final class CopyPlanner {
                 copies,
                 Comparator.comparing((AssignedCopy copy) ->
                                 getNode(copy).draining() || !getNode(copy).isLive())
+                        .thenComparing(copy -> getNode(copy).isAtFloodStage())
                         .thenComparing(AssignedCopy::extra)
                         .thenComparingInt(copy ->
                                 Collections.frequency(racks, getNode(copy).rack()))
@@ -123,9 +124,13 @@ final class CopyPlanner {
         long missingCount = settings.getCopyCount()
                 - countExpectedCopies(shard, copies, settings.getDelayedTimeoutMillis(), pending, nowMillis);
         long urgentCount = 0;
-        if (copies.stream().filter(copy -> isReachable(shard, copy)).count() < settings.getMinInSyncCopies()) {
+        // A copy on a full disk takes no writes, although it stays in sync while the minimum needs it.
+        List<AssignedCopy> copiesWithSpace = copies.stream()
+                .filter(copy -> shard.primaryTerm() == 0 || !getNode(copy).isAtFloodStage())
+                .toList();
+        if (copiesWithSpace.stream().filter(copy -> isReachable(shard, copy)).count() < settings.getMinInSyncCopies()) {
             urgentCount = settings.getMinInSyncCopies()
-                    - countExpectedCopies(shard, copies, UNWRITABLE_DELAY_MILLIS, pending, nowMillis);
+                    - countExpectedCopies(shard, copiesWithSpace, UNWRITABLE_DELAY_MILLIS, pending, nowMillis);
         }
         ShardMetadata updated = shard;
         for (int addedCount = 0; addedCount < Math.max(missingCount, urgentCount); addedCount++) {

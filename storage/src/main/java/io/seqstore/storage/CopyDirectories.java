@@ -145,13 +145,17 @@ final class CopyDirectories {
         }
     }
 
+    long getUsableBytes() throws IOException {
+        return disk.getUsableBytes(root);
+    }
+
     /** Returns whether the disk has {@code requiredBytes} of free space, and writes and syncs a new file. */
     boolean probeDisk(long requiredBytes) {
         Path path = root.resolve("probe");
         try {
             disk.writeAtomically(path, new byte[PROBE_BYTES]);
             disk.deleteRecursively(path);
-            return disk.getUsableBytes(root) >= requiredBytes;
+            return getUsableBytes() >= requiredBytes;
         } catch (IOException e) {
             LOGGER.debug("cannot write {}", path, e);
             return false;

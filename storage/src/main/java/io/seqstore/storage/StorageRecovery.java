@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the copies of a node from their manifests and applies the log records that follow them. */
@@ -26,10 +25,16 @@ final class StorageRecovery implements WalVisitor {
     private final Map<ShardId, Long> manifestPositions = new TreeMap<>();
     private final Map<ShardId, RecordRange> recordRanges = new TreeMap<>();
     private final StorageContext context;
+    private final CopyDirectories directories;
     private final List<ShardId> shardIds;
 
-    private StorageRecovery(StorageContext context, List<ShardId> shardIds) {
-        this.shardIds = shardIds;
+    private interface CopyAction {
+        void applyTo(StoredCopy copy) throws IOException;
+    }
+
+    private StorageRecovery(StorageContext context, CopyDirectories directories) throws IOException {
+        this.directories = directories;
+        shardIds = directories.listShards();
         this.context = context;
     }
 
@@ -50,7 +55,7 @@ final class StorageRecovery implements WalVisitor {
     /** Returns the intact copies. Corrupt ones are durably marked; any other failure is thrown. */
     static Map<ShardId, StoredCopy> recoverCopies(StorageContext context, CopyDirectories directories)
             throws IOException {
-        StorageRecovery recovery = new StorageRecovery(context, directories.listShards());
+        StorageRecovery recovery = new StorageRecovery(context, directories);
         for (ShardId shardId : recovery.shardIds) {
             CopyDirectory directory = directories.resolveDirectory(shardId);
             Manifest manifest = directories.recoverDirectory(directory, context.wal.getFlushedPosition(shardId));
@@ -77,7 +82,10 @@ final class StorageRecovery implements WalVisitor {
     public void onRecord(WalRecord record, long endPosition) throws IOException {
         applyIfUnflushed(record.shardId(), endPosition, copy -> {
             copy.log.replayRecord(record, endPosition);
-            if (copy.stableHistory.getUnwrittenHeapBytes() >= context.config.segmentWriteBytes()) {
+            long unwrittenBytes = copy.stableHistory.getUnwrittenHeapBytes();
+            // A node must start with a full disk, so what does not fit stays in the heap.
+            if (unwrittenBytes >= context.config.segmentWriteBytes()
+                    && directories.getUsableBytes() > 2 * unwrittenBytes) {
                 copy.writer.writeBatches();
             }
         });
@@ -97,7 +105,7 @@ final class StorageRecovery implements WalVisitor {
         return List.copyOf(recordRanges.values());
     }
 
-    private void applyIfUnflushed(ShardId shardId, long endPosition, Consumer<StoredCopy> action) throws IOException {
+    private void applyIfUnflushed(ShardId shardId, long endPosition, CopyAction action) throws IOException {
         recordRanges.merge(
                 shardId,
                 new RecordRange(shardId, endPosition - 1, endPosition),
@@ -107,7 +115,7 @@ final class StorageRecovery implements WalVisitor {
             return;
         }
         try {
-            copy.guard.runMutation(() -> action.accept(copy));
+            copy.guard.runMutation(() -> action.applyTo(copy));
         } catch (StoreException e) {
             if (!copy.guard.isMarkedCorrupt()) {
                 throw new IOException("cannot recover " + copy.getDirectory() + ": " + e.getReason(), e);

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FailedCopyTest {
+    private static final int SECTOR_BYTES = 64;
     private static final ShardId FAILED_SHARD_ID = new ShardId(1, 1);
     private static final long WAL_BYTES = StorageConfig.ofTiny().walBytes();
 
@@ -94,6 +96,31 @@ class FailedCopyTest {
         test.disk.deleteRecursively(test.findFiles(".wal").getFirst());
         test.restartProcess();
         assertThat(test.storage.listCorruptCopies()).containsExactly(FAILED_SHARD_ID);
+    }
+
+    @Test
+    void recoversOnAFullDisk() throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(50);
+        test.model.appendState(test.copy);
+        test.storage.commitLog();
+        // The disk filled up between the last frame and its end marker.
+        Path logPath = test.findFiles(".wal").getLast();
+        try (DiskFile file = test.disk.openForWrite(logPath)) {
+            file.truncate(file.getSize() / SECTOR_BYTES * SECTOR_BYTES);
+        }
+        test.disk.setUsableBytes(0);
+        AtomicInteger logWriteCount = new AtomicInteger();
+        test.disk.setFaultHook((operation, path) -> {
+            // The first write to the log repeats its last frame in place.
+            if (operation.equals("create")
+                    || (operation.equals("write") && (!path.equals(logPath) || logWriteCount.incrementAndGet() > 1))) {
+                throw new IOException("No space left on device");
+            }
+        });
+
+        test.restartProcess();
+        test.model.verifyHistory(test.copy);
     }
 
     @Test

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads one log file after a restart. An invalid frame is torn only if one of its sectors has a stale stamp (see
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * written after the fsync returned. Any other damage is corruption.
  */
 final class WalRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WalRecovery.class);
     private static final int SCAN_SECTOR_COUNT = 128;
 
     /** A record, whose {@code record} is null if its header is invalid. */
@@ -60,8 +63,17 @@ final class WalRecovery {
         if (file.getLimitPosition() > format.alignToSector(file.getStartPosition())) {
             file.truncateAfterEndMarker(endPosition);
             file.sync();
-            file.clearStamp(endPosition);
-            file.writeEndMarker(endPosition);
+            boolean needsSpace = file.getLimitPosition() <= format.alignToSector(endPosition);
+            try {
+                file.clearStamp(endPosition);
+                file.writeEndMarker(endPosition);
+            } catch (IOException e) {
+                if (!needsSpace) {
+                    throw e;
+                }
+                // A node must start with a full disk. Its next append starts a file, which proves as much as the marker.
+                LOGGER.warn("cannot append the end marker to {}: {}", path, e.toString());
+            }
             file.sync();
         }
     }

@@ -37,6 +37,8 @@ public final class ReadQueue {
 
     private long observedCheckpoint;
 
+    private boolean checkpointFrozen;
+
     /** Ids increase, so a barrier also began after the reads of every barrier with a lower id. */
     private record Barrier(long id, List<Read<?>> reads) {}
 
@@ -69,8 +71,10 @@ public final class ReadQueue {
 
     /** Applies {@code mapper} to the document's live version when it is selected. */
     public <T> void addLookup(String id, Function<DocumentVersion, T> mapper, Callback<Optional<T>> callback) {
-        addRead(callback, (read, _) -> {
-            DocumentVersion version = log.findVersion(id);
+        addRead(callback, (read, acknowledgedSeqNo) -> {
+            DocumentVersion version = checkpointFrozen && acknowledgedSeqNo <= log.getGlobalCheckpoint()
+                    ? log.getStore().findVersion(id)
+                    : log.findVersion(id);
             if (version == null) {
                 return new Selection<>(read, -1, Optional.empty());
             }
@@ -128,6 +132,17 @@ public final class ReadQueue {
         while (!awaitingCheckpoint.isEmpty() && awaitingCheckpoint.element().seqNo() <= log.getGlobalCheckpoint()) {
             awaitingCheckpoint.remove().completeRead();
         }
+    }
+
+    /**
+     * Tells whether this copy is a primary whose global checkpoint waits for eligible copies. No copy has shown a version
+     * above that checkpoint, so a get skips it unless it may be acknowledged. Waiting for it would end the eligibility.
+     */
+    public void setCheckpointFrozen(boolean frozen) {
+        if (frozen && !checkpointFrozen) {
+            restartReads();
+        }
+        checkpointFrozen = frozen;
     }
 
     /** Starts every read again after a term change, which may roll back the versions that they selected. */

@@ -130,6 +130,7 @@ public final class PrimaryRole implements Role {
     @Override
     public void flush() {
         advanceStage();
+        copy.getReads().setCheckpointFrozen(copy.hasEligibleCopies());
         if (stage != Stage.PERSISTING_TERM) {
             // A slot becomes stable only in a term that every candidate has recorded as reconciled.
             if (stage == Stage.ACTIVE && !copy.hasEligibleCopies()) {
@@ -177,6 +178,7 @@ public final class PrimaryRole implements Role {
     @Override
     public void close(String reason) {
         writes.failWritesDueBy(Long.MAX_VALUE, reason);
+        copy.getReads().setCheckpointFrozen(false);
         group.getPeers().forEach(Peer::closeSession);
     }
 

@@ -376,6 +376,11 @@ enum Mutation {
             "inSyncManager.releaseEligibleCopies();",
             "inSyncManager.releaseEligibleCopies(); log.advanceGlobalCheckpoint(group.computeGlobalCheckpoint());",
             "EligibleCopyScenarioTest#checkpointAdvancesOnlyOnceTheEndOfEligibilityIsCommitted"),
+    SKIP_ACKNOWLEDGED_VERSION(
+            "copy/ReadQueue",
+            "&& acknowledgedSeqNo <= log.getGlobalCheckpoint()",
+            "",
+            "EligibleCopyScenarioTest#getReturnsAnAcknowledgedVersionAboveTheCheckpoint"),
     KEEP_ELIGIBLE_COPIES_DESPITE_READ(
             "primary/InSyncManager",
             "return releasingEligibleCopies ||",

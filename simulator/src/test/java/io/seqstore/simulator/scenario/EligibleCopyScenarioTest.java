@@ -111,6 +111,36 @@ class EligibleCopyScenarioTest extends Scenario {
     }
 
     @Test
+    void getSkipsAnUnacknowledgedVersionAndKeepsTheCopyEligible() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        stopAndAwaitRemoval(replicaA);
+        replicaB.cutPower();
+        startWrite(WriteAction.INDEX, "a");
+        cluster.runUntil("the copy is removed", () -> !isInSyncSet(replicaB));
+        assertThat(getStatus(primary).maxSeqNo()).isGreaterThan(seqNo);
+
+        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+        scheduler.runFor(5_000);
+        assertThat(getEligibleNodes()).containsExactly(replicaB.getName());
+    }
+
+    @Test
+    void getReturnsAnAcknowledgedVersionAboveTheCheckpoint() {
+        indexDocument("a");
+        stopAndAwaitRemoval(replicaA);
+        long gapSeqNo = getStatus(primary).maxSeqNo() + 1;
+        network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.Replicate replicate
+                && replicate.fromSeqNo() == gapSeqNo);
+        startWrite(WriteAction.INDEX, "gap");
+        cluster.runUntil("the write is stamped", () -> getStatus(primary).maxSeqNo() == gapSeqNo);
+        long seqNo = indexDocument("a").getSeqNo(0);
+        stopAndAwaitRemoval(replicaB);
+        assertThat(getStatus(primary).globalCheckpoint()).isLessThan(seqNo);
+
+        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+    }
+
+    @Test
     void lastCopyGivesUpTheEligibleOneForAReadThatNeedsAHigherCheckpoint() {
         restartPrimaryAlone();
         scheduler.runFor(10_000);

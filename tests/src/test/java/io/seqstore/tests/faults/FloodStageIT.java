@@ -1,5 +1,6 @@
 package io.seqstore.tests.faults;
 
+import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.LOGS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.harness.ServerProcesses;
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 
 /** Disks below the flood-stage watermark. */
@@ -43,6 +49,33 @@ class FloodStageIT {
             scenario.injectFault(new Fault.None(), others[0]);
             scenario.recoverCluster();
             scenario.checkPromises();
+        }
+    }
+
+    /** One node's watermark is above the size of the real disk. */
+    @Test
+    void oneFullDiskOfThreeLeavesTheShardsYellowAndWritable(@TempDir Path directory) throws Exception {
+        try (ServerProcesses servers = new ServerProcesses(directory, 3)) {
+            String controllers = IntStream.rangeClosed(1, 3)
+                    .mapToObj(number -> "node-" + number + "@127.0.0.1:" + servers.getTransportPort(number))
+                    .collect(Collectors.joining(","));
+            for (int number = 1; number <= 3; number++) {
+                servers.launchNode(
+                        number,
+                        Map.of(
+                                "cluster.controllers", controllers,
+                                "disk.flood_stage.free_bytes", number == 3 ? "1000pb" : "0b"));
+            }
+            JsonClient client = servers.getClient(1);
+            retryUntilSuccess(
+                    "three nodes have joined",
+                    () -> client.get("/_cluster/health?wait_for_nodes=3").requireSuccess());
+            client.put("/" + LOGS, Map.of("settings", Map.of("number_of_shards", 3))).requireSuccess();
+
+            for (int count = 0; count < 20; count++) {
+                client.post("/" + LOGS + "/_doc", "{}").requireSuccess();
+            }
+            waitUntil("the index is yellow", () -> getHealth(client).equals("yellow"));
         }
     }
 

@@ -69,11 +69,7 @@ class SnapshotFaultIT {
             JsonClient client = cluster.getClient();
             client.put(REPOSITORY + "/first", null).requireSuccess();
 
-            assertThat(client.get("/_snapshot/_status")
-                            .requireSuccess()
-                            .at("/snapshots/0/state")
-                            .asText())
-                    .isEqualTo("STARTED");
+            var runningStatus = client.get("/_snapshot/_status");
 
             client.delete("/expired?accept_data_loss=true").requireSuccess();
 
@@ -85,6 +81,7 @@ class SnapshotFaultIT {
             assertThat(snapshot.path("state").asText()).as("%s", snapshot).isEqualTo("SUCCESS");
             assertThat(snapshot.path("indices")).extracting(JsonNode::asText).containsExactly("logs");
             assertThat(snapshot.path("reason").asText()).contains("[expired]");
+            assertThat(runningStatus.requireSuccess().at("/snapshots/0/state").asText()).isEqualTo("STARTED");
             JsonNode status =
                     client.get(REPOSITORY + "/first/_status").requireSuccess().at("/snapshots/0");
             assertThat(status.at("/shards_stats/done").asInt()).isOne();

@@ -317,6 +317,11 @@ public final class ControllerClient implements AutoCloseable {
         for (NodeAddress controller : subscription.getReachableControllers()) {
             network.send(controller, MessageTypes.HEARTBEAT, heartbeat.encode());
         }
+        // Writes wait until the flood stage is published, and would time out before the next regular report.
+        NodeMetadata node = getMetadata().findNode(nodeName);
+        if (node != null && node.isAtFloodStage() != floodStage.getAsBoolean()) {
+            requestUsageReport();
+        }
     }
 
     private void reportUsage() {

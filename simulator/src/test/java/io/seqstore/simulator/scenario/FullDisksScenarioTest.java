@@ -18,14 +18,18 @@ class FullDisksScenarioTest extends Scenario {
 
     @Test
     void extraCopyReplacesTwoFullReplicas() {
-        assertShardLeavesFullDisks(listInSyncNodes().stream().filter(node -> !node.equals(primary)).toList());
+        assertShardLeavesFullDisks(
+                listInSyncNodes().stream().filter(node -> !node.equals(primary)).toList());
     }
 
     @Test
     void extraCopyReplacesAFullPrimaryAndAFullReplica() {
         assertShardLeavesFullDisks(List.of(
                 primary,
-                listInSyncNodes().stream().filter(node -> !node.equals(primary)).findFirst().orElseThrow()));
+                listInSyncNodes().stream()
+                        .filter(node -> !node.equals(primary))
+                        .findFirst()
+                        .orElseThrow()));
     }
 
     @Test
@@ -48,6 +52,9 @@ class FullDisksScenarioTest extends Scenario {
     }
 
     private List<SimulatedNode> listInSyncNodes() {
-        return getShard().inSyncCopies().stream().map(InSyncCopy::nodeName).map(cluster::getNode).toList();
+        return getShard().inSyncCopies().stream()
+                .map(InSyncCopy::nodeName)
+                .map(cluster::getNode)
+                .toList();
     }
 }

@@ -71,7 +71,8 @@ final class WalRecovery {
                 if (!needsSpace) {
                     throw e;
                 }
-                // A node must start with a full disk. Its next append starts a file, which proves as much as the marker.
+                // A node must start with a full disk. Its next append starts a file, which proves as much as the
+                // marker.
                 LOGGER.warn("cannot append the end marker to {}: {}", path, e.toString());
             }
             file.sync();

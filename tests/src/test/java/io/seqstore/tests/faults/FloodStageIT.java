@@ -5,16 +5,16 @@ import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.LOGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.tests.harness.ServerProcesses;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.Fault;
-import io.seqstore.tests.harness.ServerProcesses;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Disks below the flood-stage watermark. */
 class FloodStageIT {
@@ -63,14 +63,17 @@ class FloodStageIT {
                 servers.launchNode(
                         number,
                         Map.of(
-                                "cluster.controllers", controllers,
-                                "disk.flood_stage.free_bytes", number == 3 ? "1000pb" : "0b"));
+                                "cluster.controllers",
+                                controllers,
+                                "disk.flood_stage.free_bytes",
+                                number == 3 ? "1000pb" : "0b"));
             }
             JsonClient client = servers.getClient(1);
             retryUntilSuccess(
                     "three nodes have joined",
                     () -> client.get("/_cluster/health?wait_for_nodes=3").requireSuccess());
-            client.put("/" + LOGS, Map.of("settings", Map.of("number_of_shards", 3))).requireSuccess();
+            client.put("/" + LOGS, Map.of("settings", Map.of("number_of_shards", 3)))
+                    .requireSuccess();
 
             for (int count = 0; count < 20; count++) {
                 client.post("/" + LOGS + "/_doc", "{}").requireSuccess();

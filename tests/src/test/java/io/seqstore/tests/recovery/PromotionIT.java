@@ -178,8 +178,11 @@ class PromotionIT {
         waitUntil("the corruption is reported", () -> explainShard().toString().contains("missing, corrupt"));
 
         Map<String, Object> command = Map.of(
-                "allocate_empty_primary", Map.of("index", INDEX, "shard", 0, "node", primary, "accept_data_loss", true));
-        assertThat(cluster.getClient().post("/_cluster/reroute", Map.of("commands", List.of(command))).status())
+                "allocate_empty_primary",
+                Map.of("index", INDEX, "shard", 0, "node", primary, "accept_data_loss", true));
+        assertThat(cluster.getClient()
+                        .post("/_cluster/reroute", Map.of("commands", List.of(command)))
+                        .status())
                 .as("the status of a promotion that would overwrite the complete copy")
                 .isEqualTo(400);
         assertThat(promoteCopy(primary, "--empty").requireStatus(1)).contains("complete copies", replicaB);

@@ -81,7 +81,8 @@ class SnapshotFaultIT {
             assertThat(snapshot.path("state").asText()).as("%s", snapshot).isEqualTo("SUCCESS");
             assertThat(snapshot.path("indices")).extracting(JsonNode::asText).containsExactly("logs");
             assertThat(snapshot.path("reason").asText()).contains("[expired]");
-            assertThat(runningStatus.requireSuccess().at("/snapshots/0/state").asText()).isEqualTo("STARTED");
+            assertThat(runningStatus.requireSuccess().at("/snapshots/0/state").asText())
+                    .isEqualTo("STARTED");
             JsonNode status =
                     client.get(REPOSITORY + "/first/_status").requireSuccess().at("/snapshots/0");
             assertThat(status.at("/shards_stats/done").asInt()).isOne();

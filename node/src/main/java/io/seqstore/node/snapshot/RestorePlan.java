@@ -1,5 +1,7 @@
 package io.seqstore.node.snapshot;
 
+import io.seqstore.common.metadata.ClusterMetadata;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
@@ -25,6 +27,12 @@ import java.util.TreeMap;
  */
 public record RestorePlan(
         Snapshot snapshot, Map<String, String> targetNames, boolean includeAliases, boolean includeGlobalState) {
+    /** Half of what a controller accepts, which leaves room for groups and global state. */
+    private static final int MAX_TRANSACTION_BYTES = 2 << 20;
+
+    /** For the name and settings of an index. */
+    private static final int INDEX_OVERHEAD_BYTES = 1024;
+
     public RestorePlan {
         if (snapshot.outcome().state() != Snapshot.State.SUCCESS) {
             throw createError("snapshot [" + snapshot.name() + "] has state="
@@ -59,28 +67,51 @@ public record RestorePlan(
         return source.substring(0, source.indexOf('/'));
     }
 
-    void addChanges(IndexPlanner planner) {
-        selectIndices().forEach((targetName, index) -> addIndex(planner, targetName, index));
+    /**
+     * Plans the indices that do not exist yet, as far as their mappings fit one transaction. Returns true if that is all of
+     * them, in which case it also plans the aliases, data streams and global state.
+     */
+    boolean addChanges(IndexPlanner planner) {
+        Map<String, Snapshot.Index> missingIndices = selectIndices();
+        missingIndices.entrySet().removeIf(entry -> isCreated(planner.getMetadata(), entry.getKey(), entry.getValue()));
+        long plannedBytes = 0;
+        for (Map.Entry<String, Snapshot.Index> entry : missingIndices.entrySet()) {
+            long indexBytes = INDEX_OVERHEAD_BYTES + entry.getValue().mappingJson().getBytes(UTF_8).length;
+            if (plannedBytes > 0 && plannedBytes + indexBytes > MAX_TRANSACTION_BYTES) {
+                return false;
+            }
+            plannedBytes += indexBytes;
+            addIndex(planner, entry.getKey(), entry.getValue());
+        }
         snapshot.groups().forEach((name, group) -> addGroup(planner, name, group));
         if (includeGlobalState) {
             snapshot.globalEntries()
                     .forEach((kind, entries) -> entries.forEach((name, json) -> planner.addChange(
                             new MetadataChange.PutEntry(kind, name, json, MetadataEntry.ANY_VERSION))));
         }
+        return true;
     }
 
-    private void addIndex(IndexPlanner planner, String targetName, Snapshot.Index index) {
-        IndexMetadata existing = planner.getMetadata().findIndex(targetName);
-        String source = snapshot.uuid() + "/" + index.name();
-        if (existing != null && source.equals(RestoreBlock.findSource(existing))) {
-            return;
+    private String getSource(Snapshot.Index index) {
+        return snapshot.uuid() + "/" + index.name();
+    }
+
+    /** Throws status 400 if something other than this restore uses {@code targetName}. */
+    private boolean isCreated(ClusterMetadata metadata, String targetName, Snapshot.Index index) {
+        IndexMetadata existing = metadata.findIndex(targetName);
+        if (existing != null && getSource(index).equals(RestoreBlock.findSource(existing))) {
+            return true;
         }
-        if (IndexNames.isInUse(planner.getMetadata(), targetName)) {
+        if (IndexNames.isInUse(metadata, targetName)) {
             throw createError("[" + targetName
                     + "] already exists; delete it, or restore with rename_pattern and rename_replacement");
         }
+        return false;
+    }
+
+    private void addIndex(IndexPlanner planner, String targetName, Snapshot.Index index) {
         Map<String, String> settings = new TreeMap<>(index.settings());
-        settings.put(IndexSettings.RESTORE_SOURCE_KEY, source);
+        settings.put(IndexSettings.RESTORE_SOURCE_KEY, getSource(index));
         // The index id in this setting can belong to an unrelated index of this cluster.
         settings.remove(RolloverService.SOURCE_INDEX_ID_KEY);
         if (IndexGroup.isDataStream(planner.getMetadata(), IndexNames.getResourceName(targetName))) {

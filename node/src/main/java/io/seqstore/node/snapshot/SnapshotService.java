@@ -1,5 +1,6 @@
 package io.seqstore.node.snapshot;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -161,13 +162,22 @@ public final class SnapshotService {
 
     /** Creates the indices of {@code plan}, or resumes their restore, and starts to fill them. Each opens once it is complete. */
     public CompletableFuture<?> startRestore(Repository repository, RestorePlan plan) {
-        ClusterMetadata metadata = catalog.commitPlan(plan::addChanges);
+        ClusterMetadata metadata = createIndices(plan);
         return Futures.collectResults(
                 plan.selectIndices().entrySet(),
                 entry -> runInBackground(
                         "restore of index [" + entry.getKey() + "] from snapshot ["
                                 + plan.snapshot().name() + "]",
                         () -> restoreIndex(repository, entry.getValue(), metadata.getIndex(entry.getKey()))));
+    }
+
+    private ClusterMetadata createIndices(RestorePlan plan) {
+        AtomicBoolean isComplete = new AtomicBoolean();
+        ClusterMetadata metadata;
+        do {
+            metadata = catalog.commitPlan(planner -> isComplete.set(plan.addChanges(planner)));
+        } while (!isComplete.get());
+        return metadata;
     }
 
     private ClusterMetadata restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {

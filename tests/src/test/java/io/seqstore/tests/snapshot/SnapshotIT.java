@@ -127,6 +127,31 @@ class SnapshotIT {
     }
 
     @Test
+    void restoresIndicesWhoseMappingsExceedOneMetadataTransaction() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            JsonClient client = cluster.getClient();
+            Map<String, Object> definition = Map.of(
+                    "aliases", Map.of("all", Map.of()),
+                    "mappings", Map.of("_meta", Map.of("description", "x".repeat(300_000))));
+            for (int number = 10; number < 30; number++) {
+                client.put("/logs-" + number, definition).requireSuccess();
+                client.put("/logs-" + number + "/_doc/1", Map.of("value", 1)).requireSuccess();
+            }
+            createSnapshot(client, "first");
+            for (int number = 10; number < 29; number++) {
+                client.delete("/logs-" + number).requireSuccess();
+            }
+
+            assertThat(client.post(REPOSITORY + "/first/_restore" + WAIT).text()).contains("[logs-29] already exists");
+            assertThat(client.get("/logs-10").status()).isEqualTo(404);
+
+            client.delete("/logs-29").requireSuccess();
+            client.post(REPOSITORY + "/first/_restore" + WAIT).requireSuccess();
+            assertThat(countDocuments(client, "all", "{\"query\": {\"term\": {\"value\": 1}}}")).isEqualTo(20);
+        }
+    }
+
+    @Test
     void failedRestoreServesNothingAndCanBeRepeated() throws Exception {
         try (TestCluster cluster = startCluster(1)) {
             JsonClient client = cluster.getClient();

@@ -1,5 +1,10 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.mapping.DynamicField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.TermQuery;
+import io.seqstore.search.mapping.KeyedFields;
+import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -105,6 +110,8 @@ class ShardIndexTest {
 
     @Test
     void derivesTheSameDynamicFieldsInParallel() throws IOException {
+        int fieldLimit = 400;
+        history.setFieldLimit(fieldLimit);
         for (int number = 0; number < 6_000; number++) {
             String value = List.of("1", "1.5", "\"x\"", "true").get(random.nextInt(4));
             history.appendOperation(
@@ -116,12 +123,13 @@ class ShardIndexTest {
                 sequential.indexOperations(seqNo);
             }
             List<String> expected = countDocumentsByField(sequential);
+            List<FieldMapping> expectedTypes = listTypes();
             history.setDynamicFields(DynamicFields.EMPTY);
             parallel.indexOperations(history.getMaxSeqNo());
 
-            assertThat(countDocumentsByField(parallel))
-                    .hasSizeGreaterThan(MemoryOperationSource.FIELD_LIMIT)
-                    .containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(listTypes()).hasSize(fieldLimit).isEqualTo(expectedTypes);
+            // The order of the variants that follow a type has no meaning.
+            assertThat(countDocumentsByField(parallel)).containsExactlyInAnyOrderElementsOf(expected);
         }
     }
 
@@ -379,6 +387,10 @@ class ShardIndexTest {
         return new ShardIndex(directory.resolve(name), history, new IndexResources(1 << 20, ForkJoinPool.commonPool()));
     }
 
+    private List<FieldMapping> listTypes() {
+        return history.getCatalog().getDynamicFields().getFields().stream().map(DynamicField::getType).toList();
+    }
+
     private static boolean isSettled(ShardIndex index) {
         try (SearchView view = index.acquireView()) {
             return view.getFields().unsettledSegments().isEmpty();
@@ -444,6 +456,16 @@ class ShardIndexTest {
                 if (field.isSearchable()) {
                     counts.add(field.getIndexedName() + "="
                             + view.getSearcher().count(new SearchField(field).newExistsQuery()));
+                }
+            }
+            for (FieldMapping field : List.of(KeyedFields.UNTYPED_PATHS, KeyedFields.FLATTENED_PATHS)) {
+                Set<String> paths = new TreeSet<>();
+                new PathDictionary(view.getFields().segments(), field).forEachPath("", paths::add);
+                for (String path : paths) {
+                    int count = view.getSearcher().count(new TermQuery(new Term(field.getIndexedName(), path)));
+                    if (count > 0) {
+                        counts.add(field.name() + ":" + path + "=" + count);
+                    }
                 }
             }
         }

@@ -1,5 +1,7 @@
 package io.seqstore.search.index.document;
 
+import io.seqstore.search.mapping.FieldCatalog;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +36,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OperationParserTest {
+    private static final List<FieldMapping> KEYED_FIELDS =
+            List.of(FieldCatalog.createField("a.b.c", "keyword"), FieldCatalog.createField("f99999", "long"));
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             'type':'long' | [1,'2',3.9,'-4.5',1e2,'',null] | a#long=1 a#long=2 a#long=3 a#long=-4 a#long=100
@@ -58,7 +63,7 @@ class OperationParserTest {
             'type':'constant_keyword','value':'x' | 'y' | _ignored=a a#keyword=x
             'type':'nested' | [{'b':1}] | ``
             'type':'nested','include_in_parent':true | [{'b':1}] | a.b#long=1
-            'type':'flattened' | {'b':{'c':1}} | _keyed_values#keyword=1 _flattened_paths#keyword=a.b.c a#keyword=1
+            'type':'flattened' | {'b':{'c':1}} | _keyed_values#keyword=a.b.c#keyword:1 _flattened_paths#keyword=a.b.c a#keyword=1
             'type':'geo_point' | {'lat':1,'lon':2} | ``
             'type':'object' | [1,{'b':2}] | _ignored=a a.b#long=2
             'enabled':false | [1,{'b':2}] | ``
@@ -82,7 +87,7 @@ class OperationParserTest {
             {} | {'a':[1,true,1e30,1e999]} | a#long=1 a#boolean=1 a#float=1.0000000150474662E30 a#text=1e999 a.keyword#keyword=1e999
             {'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'keyword','null_value':'n'}}}]} | {'a':null,'b':null} | a#keyword=n
             {'dynamic_templates':[{'t':{'match':'a*','mapping':{'enabled':false}}}]} | {'a':{'b':1},'ab.c':1,'ac':1,'b':1} | b#long=1
-            {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'type':'flattened'}}}]} | {'a':{'b':{'c':1}}} | _keyed_values#keyword=1 _flattened_paths#keyword=a.b.c a#keyword=1
+            {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'type':'flattened'}}}]} | {'a':{'b':{'c':1}}} | _keyed_values#keyword=a.b.c#keyword:1 _flattened_paths#keyword=a.b.c a#keyword=1
             {'enabled':false} | {'a':1} | ``
             {'date_detection':false,'numeric_detection':true} | {'a':'12'} | a#long=12
             {'dynamic_templates':[{'t':{'path_match':'a.*','unmatch':'c','mapping':{'type':'keyword'}}}]} | {'a':{'b':1,'c':2}} | a.b#keyword=1 a.c#long=2
@@ -99,7 +104,7 @@ class OperationParserTest {
 
         List<String> values = parseQuoted("{}", source, "{'f99999':2,'f0':3}");
 
-        assertThat(values).hasSize(1_000 + 3 * 99_001 + 1).endsWith("_untyped#text=2", "f0#long=3");
+        assertThat(values).hasSize(1_000 + 3 * 99_001 + 1).endsWith("_untyped#keyword=f99999", "_keyed_values#keyword=f99999#long:2", "_untyped#text=2", "f0#long=3");
         assertThat(values.subList(999, 1001)).containsExactly("f999#long=1", "_untyped#keyword=f1000");
     }
 
@@ -231,6 +236,20 @@ class OperationParserTest {
                 .toList();
     }
 
+    /** The prefix is a hash, so it is decoded only for the fields that the tests name. */
+    private static String formatKeyedTerm(byte[] term) {
+        int start = KeyedFields.PREFIX_BYTES;
+        for (FieldMapping field : KEYED_FIELDS) {
+            if (Arrays.equals(KeyedFields.computePrefix(field), Arrays.copyOf(term, start))) {
+                return field.getIndexedName() + ":"
+                        + (field.kind().isNumeric()
+                                ? Long.toString(NumericUtils.sortableBytesToLong(term, start))
+                                : new String(term, start, term.length - start, UTF_8));
+            }
+        }
+        return "?";
+    }
+
     private record RecordingSink(List<String> values) implements DocumentSink {
         @Override
         public LongConsumer getLongConsumer(FieldMapping field) {
@@ -242,11 +261,14 @@ class OperationParserTest {
 
         @Override
         public BytesConsumer getBytesConsumer(FieldMapping field) {
-            int prefixBytes = field.name().equals("_keyed_values") ? KeyedFields.PREFIX_BYTES : 0;
+            if (field.name().equals("_keyed_values")) {
+                return (bytes, offset, length) -> values.add(field.getIndexedName() + "="
+                        + formatKeyedTerm(Arrays.copyOfRange(bytes, offset, offset + length)));
+            }
             return (bytes, offset, length) -> values.add(field.getIndexedName() + "="
                     + (field.kind() == FieldKind.IP
                             ? IpAddresses.formatAddress(new BytesRef(bytes, offset, length))
-                            : new String(bytes, offset + prefixBytes, length - prefixBytes, UTF_8)));
+                            : new String(bytes, offset, length, UTF_8)));
         }
 
         @Override

@@ -13,6 +13,7 @@ import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,16 +61,14 @@ public final class FieldCatalogs {
     /** Returns a transaction that applies a PUT _mapping body, unless a dynamic field is decided meanwhile. */
     public static List<MetadataChange> planMappingUpdate(
             ClusterMetadata metadata, IndexMetadata index, JsonNode update) {
-        Mapping updated = MappingUpdates.applyUpdate(
-                getMapping(index, index.getMappingVersion()),
-                getCatalog(metadata, index).getDynamicFields().listVariants(),
-                update);
-        return List.of(
-                new MetadataChange.PutMapping(
-                        index.indexId(),
-                        index.getMappingVersion(),
-                        updated.toJson().toString()),
-                FieldEntries.planRewrite(metadata, index.indexId()));
+        DynamicFields fields = getCatalog(metadata, index).getDynamicFields();
+        Mapping updated =
+                MappingUpdates.applyUpdate(getMapping(index, index.getMappingVersion()), fields.listVariants(), update);
+        List<MetadataChange> changes = new ArrayList<>();
+        changes.add(new MetadataChange.PutMapping(
+                index.indexId(), index.getMappingVersion(), updated.toJson().toString()));
+        changes.addAll(FieldEntries.planRewrite(metadata, index.indexId(), fields));
+        return changes;
     }
 
     /** Returns the metadata version that last changed the dynamic fields of the index, or 0. */

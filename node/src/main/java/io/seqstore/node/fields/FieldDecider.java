@@ -110,10 +110,12 @@ final class FieldDecider {
         List<FieldProposal> recordedFields = List.of();
         if (FieldCatalogs.isUpgrading(metadata, indexId)) {
             recordedFields = scans.collectRecordedFields(metadata, index);
-        } else if (index.getShardCount() > 1) {
-            // Shards index lazily, so another one may hold an earlier value.
-            proposals.addAll(scans.collectProposals(metadata, index));
-            proposals.sort(Comparator.comparingLong(FieldProposal::timestampMillis));
+        } else {
+            // A shard may hold an earlier value that is unindexed or untyped. Within a shard, sequence order decides.
+            proposals.addAll(0, scans.collectProposals(metadata, index));
+            if (index.getShardCount() > 1) {
+                proposals.sort(Comparator.comparingLong(FieldProposal::timestampMillis));
+            }
         }
         metadata = controller.getMetadata();
         while (needsDecision(metadata, indexId, proposals)) {

@@ -118,12 +118,15 @@ final class FieldEntries {
         return changes;
     }
 
-    /** Returns a change that rewrites the entry of the index, and so conflicts with every concurrent decision. */
-    static MetadataChange planRewrite(ClusterMetadata metadata, long indexId) {
-        return INDEX_ENTRIES.createChange(
-                metadata,
-                Long.toString(indexId),
-                Objects.requireNonNullElse(findEntry(metadata, indexId), new IndexEntry(false, null, null, null)));
+    /**
+     * Returns changes that rewrite the entry of the index, and so conflict with every concurrent decision. A first entry
+     * stores {@code currentFields}, because those of a restored index are otherwise derived from its latest mapping.
+     */
+    static List<MetadataChange> planRewrite(ClusterMetadata metadata, long indexId, DynamicFields currentFields) {
+        IndexEntry entry = findEntry(metadata, indexId);
+        return entry == null
+                ? planUpdate(metadata, indexId, currentFields)
+                : List.of(INDEX_ENTRIES.createChange(metadata, Long.toString(indexId), entry));
     }
 
     /** Returns a transaction that deletes the entries of deleted indices and the unused field sets, or an empty list. */

@@ -48,7 +48,7 @@ public final class FieldTypeService implements AutoCloseable {
 
     /** The local copies. Both methods block, and throw status 503 if the node has no usable copy. */
     public interface LocalScanner {
-        /** Returns the proposals of the stable operations that are not indexed. */
+        /** Returns the proposals of the stable operations that are not indexed, or not under a type. */
         List<FieldProposal> scanFields(ShardId shardId);
 
         /** Returns the type that release 0.1.0 gave to each dynamic path of the shard. */

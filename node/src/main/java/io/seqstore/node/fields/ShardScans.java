@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Asks the primaries of an index for the undecided fields in the operations that they have not indexed. Thread-safe. */
+/** Asks the primaries of an index for the undecided fields that they have not indexed under a type. Thread-safe. */
 final class ShardScans {
     private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(1);
 
@@ -42,6 +42,10 @@ final class ShardScans {
 
     /** Returns the fields of release 0.1.0 in shard order, and fails unless every shard answers. Blocks. */
     List<FieldProposal> collectRecordedFields(ClusterMetadata metadata, IndexMetadata index) {
+        // The caller retries while a shard is down, which must not load the other shards.
+        if (!metadata.getShards(index).stream().allMatch(metadata::hasStartedPrimary)) {
+            throw StoreException.ofUnavailableShard("a shard of index [" + index.name() + "] has no started primary");
+        }
         return concatenateLists(Futures.collectResults(
                 metadata.getShards(index),
                 shard -> sendRequest(shard, MessageTypes.READ_RECORDED_FIELDS, UPGRADE_TIMEOUT)));

@@ -18,6 +18,7 @@ import io.seqstore.storage.DerivedData;
 import io.seqstore.storage.History;
 import io.seqstore.storage.HistoryLease;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -186,11 +187,14 @@ final class CopyIndexer implements DerivedData {
         }
     }
 
-    /** Returns the proposals of the stable operations that are not indexed. Blocks. */
+    /** Returns the proposals of the stable operations that are not indexed, or not under a type. Blocks. */
     List<FieldProposal> scanFields() {
         OpenIndex current = lifecycle.findOpenIndex();
-        return scanner.scanOperations(
-                current == null ? -1 : current.index().getIndexedSeqNo(), history.getStableCheckpoint());
+        try (SearchView view = current == null ? null : current.index().acquireView()) {
+            return scanner.scanOperations(view, history.getStableCheckpoint());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns the fields that release 0.1.0 gave to the operations up to at least {@code seqNo}. Blocks. */

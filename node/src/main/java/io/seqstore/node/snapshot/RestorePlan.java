@@ -1,8 +1,9 @@
 package io.seqstore.node.snapshot;
 
-import io.seqstore.common.metadata.ClusterMetadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -76,7 +77,8 @@ public record RestorePlan(
         missingIndices.entrySet().removeIf(entry -> isCreated(planner.getMetadata(), entry.getKey(), entry.getValue()));
         long plannedBytes = 0;
         for (Map.Entry<String, Snapshot.Index> entry : missingIndices.entrySet()) {
-            long indexBytes = INDEX_OVERHEAD_BYTES + entry.getValue().mappingJson().getBytes(UTF_8).length;
+            long indexBytes =
+                    INDEX_OVERHEAD_BYTES + entry.getValue().mappingJson().getBytes(UTF_8).length;
             if (plannedBytes > 0 && plannedBytes + indexBytes > MAX_TRANSACTION_BYTES) {
                 return false;
             }

@@ -61,7 +61,7 @@ public record Snapshot(
 
         Index withContent(List<Shard> newShards, FieldCatalog fields) {
             String json = fields.getMapping()
-                    .toRestorableJson(fields.getDynamicFields().listVariants())
+                    .toRestorableJson(fields.getDynamicFields())
                     .toString();
             return new Index(name, indexId, settings, json, newShards);
         }

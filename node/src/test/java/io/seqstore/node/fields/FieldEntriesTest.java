@@ -10,13 +10,19 @@ import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.DynamicRules;
+import io.seqstore.search.mapping.DynamicRules.ValueType;
 import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +79,40 @@ class FieldEntriesTest {
         assertThat(getCatalog(2).getDynamicFields().getFields()).hasSameSizeAs(sharedPaths);
     }
 
+    /** Otherwise a rebuilt copy would index earlier documents under the updated definition, and the others would not. */
+    @Test
+    void keepsTheRestoredFieldsWhenTheMappingIsUpdated() {
+        FieldMapping field = FieldCatalog.createField("message", "text");
+        String restored = Mapping.EMPTY
+                .toRestorableJson(new DynamicFields(List.of(new DynamicField(List.of(field)))))
+                .toString();
+        String updated = """
+                {"properties":{"message":{"type":"text","fields":{"raw":{"type":"keyword"}}}}}""";
+        putIndex(1, restored);
+
+        List<MetadataChange> changes = FieldCatalogs.planMappingUpdate(
+                metadata, metadata.getIndex(1), Mapping.parse(updated).toJson());
+        assertThat(applyTransaction(changes.subList(1, changes.size()))).isTrue();
+        putIndex(1, restored, updated);
+
+        assertThat(getCatalog(1).getDynamicFields().listVariants()).containsExactly(field);
+    }
+
+    @Test
+    void restoresFiftyThousandTextFieldsWithinOneTransaction() {
+        DynamicRules rules = Mapping.EMPTY.getDynamicRules();
+        DynamicFields fields = new DynamicFields(IntStream.range(0, 50_000)
+                .mapToObj(number -> new DynamicField(List.of(rules.createField(
+                        "group.field_" + number, number % 100 == 0 ? ValueType.LONG : ValueType.STRING))))
+                .toList());
+
+        String restored = Mapping.EMPTY.toRestorableJson(fields).toString();
+        putIndex(1, restored);
+
+        assertThat(restored.length()).isLessThan(2 << 20);
+        assertThat(getCatalog(1).getDynamicFields().getFields()).isEqualTo(fields.getFields());
+    }
+
     private String createPath() {
         return "group_" + random.nextInt(40) + ".field_" + Long.toString(random.nextLong(1L << 50), 36);
     }
@@ -88,8 +128,16 @@ class FieldEntriesTest {
     }
 
     private void createIndex(long indexId) {
+        putIndex(indexId, "{}");
+    }
+
+    private void putIndex(long indexId, String... mappings) {
         IndexMetadata index = new IndexMetadata(
-                indexId, "logs-" + indexId, 0, IndexSettings.parse(Map.of()), List.of(new MappingVersion("{}", 1000)));
+                indexId,
+                "logs-" + indexId,
+                0,
+                IndexSettings.parse(Map.of()),
+                Stream.of(mappings).map(json -> new MappingVersion(json, 1000)).toList());
         applyDelta(List.of(index), List.of(), List.of(), List.of());
     }
 

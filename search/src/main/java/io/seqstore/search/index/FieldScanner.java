@@ -6,13 +6,16 @@ import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.document.TypeSelector;
 import io.seqstore.search.index.segment.IndexDirectory;
+import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.FieldProposal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.apache.lucene.index.NumericDocValues;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the undecided fields of a copy's operations without indexing them. Thread-safe. */
@@ -37,8 +40,10 @@ public final class FieldScanner {
 
     private final OperationSource source;
 
-    /** No operation up to this number has an undecided field. */
+    /** No operation up to this number has an undecided field, unless the field limit was reached and then raised. */
     private long decidedSeqNo = -1;
+
+    private boolean wasLimitReached;
 
     private @Nullable List<FieldProposal> recordedFields;
 
@@ -46,11 +51,26 @@ public final class FieldScanner {
         this.source = source;
     }
 
-    /** Returns the proposals of the operations above {@code indexedSeqNo} and up to {@code lastSeqNo}. */
-    public synchronized List<FieldProposal> scanOperations(long indexedSeqNo, long lastSeqNo) {
-        long firstSeqNo = 1 + Math.max(Math.max(indexedSeqNo, decidedSeqNo), lastSeqNo - MAX_OPERATION_COUNT);
-        List<FieldProposal> proposals =
-                parseRange(new DynamicFieldsBuilder(source.getCatalog()), firstSeqNo, lastSeqNo);
+    /**
+     * Returns the proposals for the untyped values of {@code view}, and for the later operations up to {@code lastSeqNo}.
+     *
+     * @param view null if no operation is indexed
+     */
+    public synchronized List<FieldProposal> scanOperations(@Nullable SearchView view, long lastSeqNo)
+            throws IOException {
+        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(source.getCatalog());
+        if (wasLimitReached && !fields.isLimitReached()) {
+            decidedSeqNo = -1;
+        }
+        wasLimitReached = fields.isLimitReached();
+        OperationParser parser = createParser(fields);
+        long coveredSeqNo = Math.max(decidedSeqNo, lastSeqNo - MAX_OPERATION_COUNT);
+        if (view != null) {
+            view.runGuarded(() -> parseFirstUntypedValues(view, fields, parser));
+            coveredSeqNo = Math.max(coveredSeqNo, view.getMaxSeqNo());
+        }
+        new OperationCursor(source, coveredSeqNo + 1, lastSeqNo).parseRemainingOperations(parser);
+        List<FieldProposal> proposals = fields.getProposals();
         if (proposals.isEmpty()) {
             decidedSeqNo = Math.max(decidedSeqNo, lastSeqNo);
         }
@@ -70,7 +90,8 @@ public final class FieldScanner {
                 addRecordedFields(new WireReader(summary), fields);
             }
             long coveredSeqNo = Math.max(compactedSeqNo, addCommittedFields(indexDirectory, fields));
-            recordedFields = parseRange(fields, coveredSeqNo + 1, lastSeqNo);
+            new OperationCursor(source, coveredSeqNo + 1, lastSeqNo).parseRemainingOperations(createParser(fields));
+            recordedFields = fields.getProposals();
         }
         return recordedFields;
     }
@@ -100,10 +121,25 @@ public final class FieldScanner {
         }
     }
 
-    private List<FieldProposal> parseRange(DynamicFieldsBuilder fields, long firstSeqNo, long lastSeqNo) {
-        new OperationCursor(source, firstSeqNo, lastSeqNo)
-                .parseRemainingOperations(new OperationParser(
-                        source::getMapping, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {}));
-        return fields.getProposals();
+    /** Values that were past the field limit, or were indexed without a quorum, precede all unindexed ones. */
+    private void parseFirstUntypedValues(SearchView view, DynamicFieldsBuilder fields, OperationParser parser)
+            throws IOException {
+        for (SegmentLeaf segment : view.getFields().unsettledSegments()) {
+            if (fields.isLimitReached()) {
+                return;
+            }
+            BitSet documents = PathDictionary.findFirstDocuments(segment, path -> !fields.hasDefinition(path));
+            NumericDocValues seqNos = view.getSeqNos(segment);
+            for (int document = documents.nextSetBit(0);
+                    document >= 0 && !fields.isLimitReached();
+                    document = documents.nextSetBit(document + 1)) {
+                seqNos.advanceExact(document);
+                new OperationCursor(source, seqNos.longValue(), seqNos.longValue()).parseRemainingOperations(parser);
+            }
+        }
+    }
+
+    private OperationParser createParser(DynamicFieldsBuilder fields) {
+        return new OperationParser(source::getMapping, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {});
     }
 }

@@ -66,7 +66,7 @@ public final class IndexMerger {
         return verifier.hasFoundUnsettledSegment() && source.canDecideFields();
     }
 
-    /** Indexes the live documents of the newest unsettled segment again, if there is one. See {@link TypeVerifier}. */
+    /** Indexes the live documents of the oldest unsettled segment again, if there is one. See {@link TypeVerifier}. */
     public void reindexSegment() throws IOException {
         IndexSnapshot acquired = store.acquireSnapshot();
         try (Closeable _ = acquired::decRef;
@@ -76,7 +76,7 @@ public final class IndexMerger {
             if (unsettled.isEmpty()) {
                 return;
             }
-            SegmentLeaf input = unsettled.getLast();
+            SegmentLeaf input = unsettled.getFirst();
             SegmentInfo info = input.getInfo();
             long[] seqNos = input.readLiveSeqNos();
             List<SegmentLeaf> outputs = rangeIndexer.buildSegments(

@@ -5,11 +5,14 @@ import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -52,6 +55,27 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
             consumer.accept(path);
             return false;
         });
+    }
+
+    /** Returns the first live document of {@code segment} for each untyped path that {@code filter} accepts. */
+    static BitSet findFirstDocuments(SegmentLeaf segment, Predicate<String> filter) {
+        BitSet documents = new BitSet();
+        Bits liveDocuments = segment.getLiveDocs();
+        var _ = ofUntypedPaths(List.of(segment)).searchTerms(new BytesRef(), terms -> {
+            for (BytesRef term = terms.term(); term != null; term = terms.next()) {
+                if (filter.test(term.utf8ToString())) {
+                    PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
+                    while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+                        if (liveDocuments == null || liveDocuments.get(postings.docID())) {
+                            documents.set(postings.docID());
+                            break;
+                        }
+                    }
+                }
+            }
+            return false;
+        });
+        return documents;
     }
 
     private interface TermsPredicate {

@@ -110,8 +110,8 @@ final class TypeVerifier {
                 ? Stream.concat(
                                 catalog.getMapping().getFields().stream(),
                                 catalog.getDynamicFields().listVariants().stream())
-                        .map(FieldMapping::name)
-                        .noneMatch(paths::hasPath)
+                        .noneMatch(field -> paths.hasPath(field.name())
+                                || (field.isFlattened() && paths.hasPrefix(field.name() + ".")))
                 : !paths.hasPrefix("");
         if (settled) {
             states.put(segment.getInfo(), new State(true, catalog));

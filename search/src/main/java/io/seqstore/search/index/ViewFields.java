@@ -46,8 +46,13 @@ public record ViewFields(
         }
         String path = catalog.resolveAlias(name);
         if (!unsettledSegments.isEmpty()) {
-            // An undecided path below an unknown one can make that a flattened field.
-            requireSettled(name, path, variants.isEmpty() && hasUndecidedPath(path + "."), unknownNames.contains(path));
+            // A field without variants can be a flattened field, or a key of one.
+            boolean mayBeFlattened =
+                    variants.isEmpty() || variants.getFirst().getMapping().isFlattened();
+            boolean isUnknown = variants.isEmpty()
+                    ? streamPathAndAncestors(path).anyMatch(unknownNames::contains)
+                    : unknownNames.contains(path);
+            requireSettled(name, path, mayBeFlattened && hasUndecidedPath(path + "."), isUnknown);
         }
         FieldMapping flattened = catalog.findFlattenedField(path);
         if (flattened != null && variants.isEmpty()) {
@@ -70,7 +75,7 @@ public record ViewFields(
                     pattern,
                     prefix,
                     hasUndecidedPath(prefix),
-                    unknownNames.stream().anyMatch(name -> Wildcards.matches(pattern, name)));
+                    unknownNames.stream().anyMatch(name -> name.startsWith(prefix) || prefix.startsWith(name + ".")));
         }
         return catalog.listFieldNames().stream()
                 .filter(name -> Wildcards.matches(pattern, name))
@@ -143,10 +148,14 @@ public record ViewFields(
         if (hasUndecidedDescendant
                 || isUnknown
                 || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to") && paths.hasPrefix(""))
-                || Stream.iterate(path, ancestor -> !ancestor.isEmpty(), Mapping::getParentPath)
+                || streamPathAndAncestors(path)
                         .anyMatch(ancestor -> !catalog.isPastLimit(ancestor) && paths.hasPath(ancestor))) {
             throw createUndecidedError(name);
         }
+    }
+
+    private static Stream<String> streamPathAndAncestors(String path) {
+        return Stream.iterate(path, ancestor -> !ancestor.isEmpty(), Mapping::getParentPath);
     }
 
     private boolean hasUndecidedPath(String prefix) {

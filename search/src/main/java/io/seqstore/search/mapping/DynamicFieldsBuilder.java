@@ -49,9 +49,15 @@ public final class DynamicFieldsBuilder {
 
     /** As {@link FieldCatalog#isPastLimit}, counting the added fields. */
     public boolean isPastLimit(String path) {
-        return catalog.isLimitReached(pathCount, pathBytes)
-                && !changedVariants.containsKey(path)
-                && !catalog.hasDefinition(path);
+        return isLimitReached() && !hasDefinition(path);
+    }
+
+    public boolean isLimitReached() {
+        return catalog.isLimitReached(pathCount, pathBytes);
+    }
+
+    public boolean hasDefinition(String path) {
+        return changedVariants.containsKey(path) || catalog.hasDefinition(path);
     }
 
     /** Adds {@code field} as the next variant of its path if it can be one, and returns whether it did. */
@@ -112,9 +118,10 @@ public final class DynamicFieldsBuilder {
             return false;
         }
         if (variants.isEmpty()) {
-            // The operation precedes a mapping version that defines the path.
+            // The operation precedes a mapping version that defines the path, or makes it a flattened key.
             FieldMapping explicitField = catalog.getMapping().getField(field.name());
-            if (explicitField != null && !explicitField.equals(field)) {
+            if ((explicitField != null && !explicitField.equals(field))
+                    || catalog.findFlattenedField(field.name()) != null) {
                 return false;
             }
             if (field.isContainer()) {

@@ -76,7 +76,9 @@ public final class FieldCatalog {
     }
 
     boolean hasDefinition(String path) {
-        return mapping.getField(path) != null || dynamicFields.findField(path) != null;
+        return mapping.getField(path) != null
+                || dynamicFields.findField(path) != null
+                || findFlattenedField(path) != null;
     }
 
     /** Returns the names of all fields, multi-fields and aliases, without the metadata fields. */

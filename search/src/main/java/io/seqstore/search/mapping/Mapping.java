@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +74,22 @@ public final class Mapping {
                 .ifPresent(path -> {
                     throw createError("field [" + path + "] is nested more than " + MAX_DEPTH + " levels deep");
                 });
-        root.path(RESTORED_FIELDS)
-                .forEach(entry -> entry.forEachEntry((name, definition) ->
-                        restoredFields.add(FieldMapping.parseFieldOrObject(name, normalizeDefinition(definition)))));
+        addRestoredFields(root.path(RESTORED_FIELDS));
+    }
+
+    /** An entry is a definition followed by its paths. Release 0.1.0 wrote an object with one path and its definition. */
+    private void addRestoredFields(JsonNode entries) {
+        SortedMap<String, JsonNode> definitions = new TreeMap<>();
+        for (JsonNode entry : entries) {
+            if (entry.isArray()) {
+                JsonNode definition = normalizeDefinition(entry.path(0));
+                entry.valueStream().skip(1).forEach(path -> definitions.put(path.asText(), definition));
+            }
+            entry.forEachEntry((name, definition) ->
+                    restoredFields.add(FieldMapping.parseFieldOrObject(name, normalizeDefinition(definition))));
+        }
+        definitions.forEach(
+                (path, definition) -> restoredFields.add(FieldMapping.parseFieldOrObject(path, definition)));
     }
 
     private Mapping(Mapping base, List<FieldMapping> containers) {
@@ -120,15 +135,25 @@ public final class Mapping {
         return containers.isEmpty() ? this : new Mapping(this, containers);
     }
 
-    /** Returns the JSON of an index whose shards all start with {@code dynamicFields}. */
-    public ObjectNode toRestorableJson(List<FieldMapping> dynamicFields) {
+    /**
+     * Returns the JSON of an index that starts with the types of {@code dynamicFields}. It must fit one metadata
+     * transaction, so each distinct definition is written once.
+     */
+    public ObjectNode toRestorableJson(DynamicFields dynamicFields) {
         ObjectNode json = toJson();
         ArrayNode entries = json.putArray(RESTORED_FIELDS);
-        dynamicFields.forEach(field -> entries.addObject().set(field.name(), field.definition()));
+        Map<JsonNode, ArrayNode> entriesByDefinition = new HashMap<>();
+        for (DynamicField field : dynamicFields.getFields()) {
+            entriesByDefinition
+                    .computeIfAbsent(
+                            field.getType().definition(),
+                            definition -> entries.addArray().add(definition))
+                    .add(field.getPath());
+        }
         return json;
     }
 
-    /** Returns the fields that were passed to {@link #toRestorableJson}. */
+    /** Returns the types that were passed to {@link #toRestorableJson}. */
     public List<FieldMapping> getRestoredFields() {
         return Collections.unmodifiableList(restoredFields);
     }

@@ -1,10 +1,5 @@
 package io.seqstore.search.index;
 
-import io.seqstore.search.mapping.DynamicField;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.TermQuery;
-import io.seqstore.search.mapping.KeyedFields;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -12,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +34,8 @@ import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
@@ -388,7 +388,9 @@ class ShardIndexTest {
     }
 
     private List<FieldMapping> listTypes() {
-        return history.getCatalog().getDynamicFields().getFields().stream().map(DynamicField::getType).toList();
+        return history.getCatalog().getDynamicFields().getFields().stream()
+                .map(DynamicField::getType)
+                .toList();
     }
 
     private static boolean isSettled(ShardIndex index) {

@@ -12,8 +12,13 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TypeVerifierTest {
+    private static final Mapping FLATTENING_TEMPLATE = Mapping.parse("""
+            {"dynamic_templates":[{"objects":{"match_mapping_type":"object","mapping":{"type":"flattened"}}}]}""");
+
     private final MemoryOperationSource history = new MemoryOperationSource("{}");
 
     @TempDir
@@ -88,14 +93,66 @@ class TypeVerifierTest {
     }
 
     @Test
+    void refusesAKeyOfAnImportedFlattenedFieldThatTheCatalogLacks() throws IOException {
+        history.addMapping(FLATTENING_TEMPLATE);
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", "{\"labels\":{\"key\":\"a\"}}"));
+            index.acquireView().close();
+
+            history.setDynamicFields(DynamicFields.EMPTY);
+
+            assertUndecided(index, "labels.key");
+        }
+    }
+
+    @Test
+    void indexesUntypedValuesAgainWhenAnotherShardMakesTheirParentFlattened() throws IOException {
+        history.addMapping(FLATTENING_TEMPLATE);
+        history.setFieldLimit(0);
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", "{\"labels\":{\"key\":\"Two words\"}}"));
+
+            history.setFieldLimit(1);
+            decideField("labels", "flattened");
+
+            assertUndecided(index, "labels");
+            assertUndecided(index, "labels.key");
+            reindexSegments(index);
+            assertThat(countValues(index, "labels")).isOne();
+            assertThat(countValues(index, "labels.key")).isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void indexesEarlierValuesAsKeysOfALaterFlattenedField(int laterFieldLimit) throws IOException {
+        String source = "{\"labels\":{\"key\":\"Two words\"}}";
+        history.setFieldLimit(0);
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", source));
+            history.addMapping(Mapping.parse("{\"properties\":{\"labels\":{\"type\":\"flattened\"}}}"));
+            history.setFieldLimit(laterFieldLimit);
+            index.indexOperations(history.appendOperation("second", source));
+
+            index.acquireView().close();
+            reindexSegments(index);
+
+            assertThat(countValues(index, "labels")).isEqualTo(2);
+            assertThat(countValues(index, "labels.key")).isEqualTo(2);
+        }
+    }
+
+    @Test
     void refusesAProposalThatALaterMappingContradicts() {
         DynamicFieldsBuilder shard = new DynamicFieldsBuilder(history.getCatalog());
         shard.proposeField(FieldCatalog.createField("value", "text"), 0);
-        history.addMapping(Mapping.parse("{\"properties\":{\"value\":{\"type\":\"long\"}}}"));
+        shard.proposeField(FieldCatalog.createField("labels.key", "text"), 0);
+        history.addMapping(Mapping.parse("""
+                {"properties":{"value":{"type":"long"},"labels":{"type":"flattened"}}}"""));
 
         history.decideFields(shard.getProposals());
 
-        assertThat(history.getCatalog().getVariants("value")).hasSize(1);
+        assertThat(history.getCatalog().getDynamicFields().getFields()).isEmpty();
     }
 
     private ShardIndex openIndex() throws IOException {
@@ -120,6 +177,14 @@ class TypeVerifierTest {
         try (SearchView view = index.acquireView()) {
             assertThatThrownBy(() -> view.getField(name)).hasMessageContaining("not yet indexed under a type");
             assertThatThrownBy(() -> view.getFields().expandPattern("*")).hasMessageContaining("not yet indexed");
+        }
+    }
+
+    private static int countValues(ShardIndex index, String name) throws IOException {
+        try (SearchView view = index.acquireView()) {
+            List<SearchField> variants = view.getFieldVariants(name);
+            assertThat(variants).hasSize(1);
+            return view.getSearcher().count(variants.getFirst().newExistsQuery());
         }
     }
 

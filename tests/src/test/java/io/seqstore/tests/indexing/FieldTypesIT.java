@@ -60,6 +60,26 @@ class FieldTypesIT {
         assertNumericStatus(index, "");
     }
 
+    /** The first value is in an old segment of one shard, and the later ones in new segments and unindexed operations. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void takesTheTypeOfTheFirstValueWhenTheLimitIsRaised(int shardCount) {
+        String index = "raised-" + shardCount;
+        String limitKey = "index.mapping.total_fields.limit";
+        client.put("/" + index, Map.of("settings", Map.of("number_of_shards", shardCount, limitKey, 0)))
+                .requireSuccess();
+        cluster.waitForGreen();
+        client.put("/" + index + "/_doc/first?refresh=true", "{\"status\":200}").requireSuccess();
+        assertThat(countHits(index, "{'term':{'status':200}}")).isOne();
+        writeDocuments(index, Collections.nCopies(300, "{'status':'500'}"));
+        assertThat(countHits(index, "{'term':{'status':'500'}}")).isEqualTo(300);
+
+        client.put("/" + index + "/_settings", Map.of(limitKey, 10)).requireSuccess();
+        writeDocuments(index, Collections.nCopies(300, "{'status':'500','later':1}"));
+
+        assertNumericStatus(index, "");
+    }
+
     @Test
     void keepsTheTypeAfterItsFirstValueIsDeletedAndEveryCopyIsRebuiltOrRestored() throws Exception {
         createIndex("kept", "{}");

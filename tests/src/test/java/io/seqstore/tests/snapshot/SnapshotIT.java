@@ -142,12 +142,14 @@ class SnapshotIT {
                 client.delete("/logs-" + number).requireSuccess();
             }
 
-            assertThat(client.post(REPOSITORY + "/first/_restore" + WAIT).text()).contains("[logs-29] already exists");
+            assertThat(client.post(REPOSITORY + "/first/_restore" + WAIT).text())
+                    .contains("[logs-29] already exists");
             assertThat(client.get("/logs-10").status()).isEqualTo(404);
 
             client.delete("/logs-29").requireSuccess();
             client.post(REPOSITORY + "/first/_restore" + WAIT).requireSuccess();
-            assertThat(countDocuments(client, "all", "{\"query\": {\"term\": {\"value\": 1}}}")).isEqualTo(20);
+            assertThat(countDocuments(client, "all", "{\"query\": {\"term\": {\"value\": 1}}}"))
+                    .isEqualTo(20);
         }
     }
 

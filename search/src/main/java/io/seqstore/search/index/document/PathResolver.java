@@ -77,7 +77,7 @@ final class PathResolver {
         }
     }
 
-    /** Lets a dynamic template define the object at {@code node}. Call it before each object. */
+    /** Lets a dynamic template or a later mapping define the object at {@code node}. Call it before each object. */
     void resolveObject(PathNode node) {
         if (node.role == Role.DYNAMIC && !node.plainObject) {
             node.plainObject = true;
@@ -131,7 +131,9 @@ final class PathResolver {
     }
 
     private void addContainer(String path) {
-        FieldMapping container = mapping.getDynamicRules().createContainer(path);
+        FieldMapping flattened = types.findFlattenedField(path);
+        FieldMapping container =
+                flattened != null ? flattened : mapping.getDynamicRules().createContainer(path);
         if (container != null && selectRole(path) == Role.DYNAMIC && types.findType(path) == null) {
             types.proposeField(container);
         }

@@ -51,6 +51,13 @@ public final class TypeSelector {
         return explicitField != null && proposeField(explicitField) ? explicitField : null;
     }
 
+    /** Returns the flattened field that the latest mapping has at {@code path}. */
+    @Nullable
+    FieldMapping findFlattenedField(String path) {
+        FieldMapping field = fields.getCatalog().getMapping().getField(path);
+        return field != null && field.isFlattened() ? field : null;
+    }
+
     @Nullable
     FieldMapping findVariant(String path, FieldKind kind) {
         return fields.getVariants(path).stream()

@@ -1,7 +1,5 @@
 package io.seqstore.search.index.document;
 
-import io.seqstore.search.mapping.FieldCatalog;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,7 @@ import io.seqstore.search.index.MemoryOperationSource;
 import io.seqstore.search.index.OperationCursor;
 import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.IpAddresses;
@@ -23,6 +22,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
@@ -104,7 +104,13 @@ class OperationParserTest {
 
         List<String> values = parseQuoted("{}", source, "{'f99999':2,'f0':3}");
 
-        assertThat(values).hasSize(1_000 + 3 * 99_001 + 1).endsWith("_untyped#keyword=f99999", "_keyed_values#keyword=f99999#long:2", "_untyped#text=2", "f0#long=3");
+        assertThat(values)
+                .hasSize(1_000 + 3 * 99_001 + 1)
+                .endsWith(
+                        "_untyped#keyword=f99999",
+                        "_keyed_values#keyword=f99999#long:2",
+                        "_untyped#text=2",
+                        "f0#long=3");
         assertThat(values.subList(999, 1001)).containsExactly("f999#long=1", "_untyped#keyword=f1000");
     }
 

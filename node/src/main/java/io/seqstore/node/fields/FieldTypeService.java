@@ -110,6 +110,14 @@ public final class FieldTypeService implements AutoCloseable {
         }
     }
 
+    /** Throws status 503 if the index is upgrading and lacks a primary, so that a search does not wait for the upgrade. */
+    public void requireUpgradableFields(long indexId) {
+        ClusterMetadata metadata = peers.getMetadata();
+        if (FieldCatalogs.isUpgrading(metadata, indexId)) {
+            ShardScans.requireAllPrimaries(metadata, metadata.getIndex(indexId));
+        }
+    }
+
     /**
      * Has the fields of the acknowledged writes of the shards decided, so that no later write to another shard can decide
      * them. It never fails, and completes without the decisions if they are overdue.

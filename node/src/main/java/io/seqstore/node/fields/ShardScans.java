@@ -43,12 +43,20 @@ final class ShardScans {
     /** Returns the fields of release 0.1.0 in shard order, and fails unless every shard answers. Blocks. */
     List<FieldProposal> collectRecordedFields(ClusterMetadata metadata, IndexMetadata index) {
         // The caller retries while a shard is down, which must not load the other shards.
-        if (!metadata.getShards(index).stream().allMatch(metadata::hasStartedPrimary)) {
-            throw StoreException.ofUnavailableShard("a shard of index [" + index.name() + "] has no started primary");
-        }
+        requireAllPrimaries(metadata, index);
         return concatenateLists(Futures.collectResults(
                 metadata.getShards(index),
                 shard -> sendRequest(shard, MessageTypes.READ_RECORDED_FIELDS, UPGRADE_TIMEOUT)));
+    }
+
+    /** Throws status 503 if {@link #collectRecordedFields} cannot succeed. */
+    static void requireAllPrimaries(ClusterMetadata metadata, IndexMetadata index) {
+        for (ShardMetadata shard : metadata.getShards(index)) {
+            if (!metadata.hasStartedPrimary(shard)) {
+                throw StoreException.ofUnavailableShard("index [" + index.name() + "] takes its field types from all shards of release 0.1.0, and shard "
+                        + shard.shardId().shardNumber() + " has no started primary");
+            }
+        }
     }
 
     private static List<FieldProposal> concatenateLists(CompletableFuture<List<List<FieldProposal>>> lists) {

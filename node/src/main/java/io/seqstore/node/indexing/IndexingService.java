@@ -82,7 +82,10 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
      * operations are indexed, and otherwise completes on an indexing thread. It fails with status 503 if the copy closes.
      */
     public CompletableFuture<SearchView> acquireView(ShardId shardId, long minimumSeqNo) {
-        return callIndexer(shardId, indexer -> indexer.acquireView(minimumSeqNo));
+        return callIndexer(shardId, indexer -> {
+            fieldTypes.requireUpgradableFields(shardId.indexId());
+            return indexer.acquireView(minimumSeqNo);
+        });
     }
 
     public FieldTypeService getFieldTypes() {

@@ -77,7 +77,7 @@ public record RestorePlan(
         missingIndices.entrySet().removeIf(entry -> isCreated(planner.getMetadata(), entry.getKey(), entry.getValue()));
         long plannedBytes = 0;
         for (Map.Entry<String, Snapshot.Index> entry : missingIndices.entrySet()) {
-            long indexBytes =
+            int indexBytes =
                     INDEX_OVERHEAD_BYTES + entry.getValue().mappingJson().getBytes(UTF_8).length;
             if (plannedBytes > 0 && plannedBytes + indexBytes > MAX_TRANSACTION_BYTES) {
                 return false;

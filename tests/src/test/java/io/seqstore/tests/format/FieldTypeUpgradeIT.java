@@ -1,5 +1,7 @@
 package io.seqstore.tests.format;
 
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -62,6 +64,27 @@ class FieldTypeUpgradeIT {
             cluster.waitForGreen();
             assertResults(client, "mixed");
             assertResults(client, "restored");
+        }
+    }
+
+    /** A search waits 30 s for a view that is being built, and would delay the other indices of a pattern as long. */
+    @Test
+    void reportsAnIndexThatLacksAShardWithoutWaitingForIt() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1).create();
+                var zip = FileSystems.newFileSystem(FIXTURE)) {
+            Path dataDirectory = cluster.getNode("node-1").getDataDirectory();
+            FormatFixtureIT.copyFiles(zip.getPath("/data"), dataDirectory);
+            PathUtils.deleteDirectory(dataDirectory.resolve("copies/2-2"));
+            cluster.startAllNodes();
+            cluster.findPrimaryNode("mixed", 0);
+            JsonClient client = cluster.getClient().withTimeout(Duration.ofSeconds(25));
+            client.put("/other/_doc/1?refresh=true", "{}").requireSuccess();
+
+            JsonNode response = client.get("/mixed,other/_search?allow_partial_search_results=true").requireSuccess();
+
+            assertThat(response.at("/hits/total/value").asInt()).isOne();
+            assertThat(response.at("/_shards/failed").asInt()).isEqualTo(3);
+            assertThat(response.at("/_shards/failures").toString()).contains("shard 2 has no started primary");
         }
     }
 

@@ -53,7 +53,8 @@ final class ShardScans {
     static void requireAllPrimaries(ClusterMetadata metadata, IndexMetadata index) {
         for (ShardMetadata shard : metadata.getShards(index)) {
             if (!metadata.hasStartedPrimary(shard)) {
-                throw StoreException.ofUnavailableShard("index [" + index.name() + "] takes its field types from all shards of release 0.1.0, and shard "
+                throw StoreException.ofUnavailableShard("index [" + index.name()
+                        + "] takes its field types from all shards of release 0.1.0, and shard "
                         + shard.shardId().shardNumber() + " has no started primary");
             }
         }

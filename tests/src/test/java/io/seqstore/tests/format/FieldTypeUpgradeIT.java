@@ -1,7 +1,5 @@
 package io.seqstore.tests.format;
 
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,8 +7,10 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,7 +80,8 @@ class FieldTypeUpgradeIT {
             JsonClient client = cluster.getClient().withTimeout(Duration.ofSeconds(25));
             client.put("/other/_doc/1?refresh=true", "{}").requireSuccess();
 
-            JsonNode response = client.get("/mixed,other/_search?allow_partial_search_results=true").requireSuccess();
+            JsonNode response = client.get("/mixed,other/_search?allow_partial_search_results=true")
+                    .requireSuccess();
 
             assertThat(response.at("/hits/total/value").asInt()).isOne();
             assertThat(response.at("/_shards/failed").asInt()).isEqualTo(3);

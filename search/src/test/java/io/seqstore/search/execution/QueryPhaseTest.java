@@ -47,6 +47,27 @@ class QueryPhaseTest extends LocalSearchTestBase {
     }
 
     @Test
+    void combinesTheIntegerAndFloatingPointVariantsOfOneShard() throws IOException {
+        double large = 0x1p70;
+        addShard("{'value':1}", "{'value':" + large + "}", "{'value':4}");
+        addShard("{'value':1.0}");
+
+        assertThat(runAggregation("null", "{'sum':{'field':'value'}}")
+                        .get("value")
+                        .asDouble())
+                .isEqualTo(large);
+        assertThat(countBuckets("null", "{'terms':{'field':'value'}}"))
+                .hasSize(3)
+                .containsEntry("1.0", 2L);
+        assertThat(runSearch("{'sort':{'value':'desc'},'size':3}").getHits())
+                .extracting(hit -> hit.sortValues()[0].toDouble())
+                .containsExactly(large, 4.0, 1.0);
+        assertThat(runAggregation("null", createComposite("1")).get("buckets"))
+                .extracting(bucket -> bucket.at("/key/key").asDouble())
+                .containsExactly(4.0, large);
+    }
+
+    @Test
     void findsTheMembersOfAnObjectWithExists() throws IOException {
         addShard("{'error':'failed'}", "{'error':{'code':1}}", "{'other':1}");
         for (String pattern : List.of("error", "*ror")) {

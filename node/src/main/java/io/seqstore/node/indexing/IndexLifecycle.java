@@ -64,7 +64,8 @@ final class IndexLifecycle {
         source.fieldTypes().requireUpgradedFields(source.indexId());
         // A closed predecessor's opening, which deletes files, must not overlap with this one.
         synchronized (pool.getDirectoryLock(directory)) {
-            IndexResources resources = new IndexResources(bufferBytes, pool.getExecutor(IndexingPool.Priority.REFRESH));
+            IndexResources resources = new IndexResources(
+                    bufferBytes, pool.getExecutor(IndexingPool.Priority.REFRESH), pool.getHeapBudget());
             return OpenIndex.open(directory, source, resources, prepareOpening());
         }
     }

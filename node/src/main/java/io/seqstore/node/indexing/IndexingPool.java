@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -45,12 +46,14 @@ final class IndexingPool implements AutoCloseable {
             Stream.generate(Object::new).limit(64).toList();
     private final ThreadPoolExecutor executor;
     private final ExecutorService fileExecutor;
+    private final Semaphore heapBudget;
     private final ExecutorService transferExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("indexing-transfer").factory());
 
     private long lastInSyncNanos = System.nanoTime();
 
-    IndexingPool(int threadCount) {
+    IndexingPool(int threadCount, int heapSegmentBytes) {
+        heapBudget = new Semaphore(heapSegmentBytes);
         Comparator<Runnable> order =
                 (left, right) -> Long.signum(((Task) left).deadlineNanos - ((Task) right).deadlineNanos);
         mergeExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
@@ -97,6 +100,11 @@ final class IndexingPool implements AutoCloseable {
     /** Returns the executor of segment transfers, which wait for the network. Each copy runs at most one at a time. */
     Executor getTransferExecutor() {
         return transferExecutor;
+    }
+
+    /** Returns the bytes, as permits, that the uncommitted segments of all copies may still take on the heap. */
+    Semaphore getHeapBudget() {
+        return heapBudget;
     }
 
     int getIdleThreadCount() {

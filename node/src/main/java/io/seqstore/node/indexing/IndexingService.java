@@ -53,7 +53,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         this.peers = peers;
         settings = IndexingSettings.from(nodeSettings);
         catchUpDetector = new CatchUpDetector(peers.getLocalNodeName());
-        pool = new IndexingPool(settings.threadCount());
+        pool = new IndexingPool(settings.threadCount(), settings.heapSegmentBytes());
         exchange = new SegmentExchange(
                 peers,
                 pool.getTransferExecutor(),

@@ -10,10 +10,19 @@ import java.util.List;
  * The node settings of indexing, resolved.
  *
  * @param bufferBytes the memory of one indexing thread
+ * @param heapSegmentBytes the heap for the small, uncommitted segments of all copies
  */
 public record IndexingSettings(
-        int threadCount, long bufferBytes, Duration maxDelay, Duration backlogLimit, boolean shareSegments) {
-    /** The heap that all indexing threads together may use for segments under construction. */
+        int threadCount,
+        long bufferBytes,
+        int heapSegmentBytes,
+        Duration maxDelay,
+        Duration backlogLimit,
+        boolean shareSegments) {
+    /**
+     * The heap that all indexing threads together may use for segments under construction. Small, uncommitted segments may
+     * take another quarter of it.
+     */
     public static final Setting<Long> MEMORY_LIMIT =
             Setting.ofByteSize("indexing.memory_limit", Runtime.getRuntime().maxMemory() / 5 + "b");
 
@@ -40,6 +49,7 @@ public record IndexingSettings(
         return new IndexingSettings(
                 threadCount,
                 Math.clamp(memoryBytes / threadCount, 1 << 20, MAX_BUFFER_BYTES),
+                Math.clamp(memoryBytes / 4, 0, Integer.MAX_VALUE),
                 settings.get(MAX_DELAY),
                 settings.get(BACKLOG_LIMIT),
                 settings.get(SHARE_SEGMENTS));

@@ -13,7 +13,7 @@ class RecoveryPauseTest {
 
     @Test
     void pausesOnlyRecoveryIndexingWhileACopyCatchesUp() {
-        try (IndexingPool pool = new IndexingPool(1)) {
+        try (IndexingPool pool = new IndexingPool(1, 0)) {
             pool.setCatchingUp(true);
             CompletableFuture<Void> recovery = submitTask(pool, Priority.RECOVERY);
             // The only thread runs tasks in order, so a recovery task that was not held back would finish first.

@@ -124,6 +124,7 @@ public final class IndexMerger {
         List<SegmentLeaf> inputs = current.getSegmentsWithin(offered.firstSeqNo(), offered.lastSeqNo());
         if (current.maxSeqNo < merged.minimumSeqNo()
                 || 2 * inputs.stream().mapToLong(SegmentLeaf::numDocs).sum() < offered.documentCount()
+                || current.getFileNames().contains(offered.fileName())
                 || directory.hasFile(offered.fileName())) {
             return false;
         }
@@ -197,7 +198,9 @@ public final class IndexMerger {
                 return new IndexSnapshot(segments, current.maxSeqNo, source);
             });
         }
-        store.deleteUncommittedFiles(
-                inputs.stream().map(input -> input.getInfo().fileName()).toList());
+        store.deleteUncommittedFiles(inputs.stream()
+                .filter(input -> !input.isOnHeap())
+                .map(input -> input.getInfo().fileName())
+                .toList());
     }
 }

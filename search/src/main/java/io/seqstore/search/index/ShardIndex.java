@@ -31,7 +31,7 @@ public final class ShardIndex implements Closeable {
     /** Opens the last commit in {@code path}, or an empty index. The directory is created when it is first needed. */
     public ShardIndex(Path path, OperationSource source, IndexResources resources) throws IOException {
         this.source = source;
-        directory = new IndexDirectory(path);
+        directory = new IndexDirectory(path, resources.heapBudget());
         rangeIndexer = new RangeIndexer(directory, source, resources, verifier);
         store = new SnapshotStore(directory, source, verifier);
         merger = new IndexMerger(
@@ -151,7 +151,10 @@ public final class ShardIndex implements Closeable {
         return store.sealRange();
     }
 
-    /** Makes the indexed operations durable, and deletes the segments that only the previous commit needed. */
+    /**
+     * Makes the indexed operations durable, which moves their segments off the heap, and deletes the segments that only
+     * the previous commit needed.
+     */
     public void commit() throws IOException {
         store.commit();
     }

@@ -5,6 +5,7 @@ import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -107,9 +108,9 @@ final class SnapshotStore {
             changedSinceCommit = false;
         }
         try (Closeable _ = acquired::decRef) {
-            for (String fileName : acquired.getFileNames()) {
-                if (!previousFiles.remove(fileName)) {
-                    directory.syncFile(fileName);
+            for (SegmentLeaf segment : acquired.segments) {
+                if (!previousFiles.remove(segment.getInfo().fileName())) {
+                    directory.syncSegment(segment);
                 }
             }
             CommitFile.writeSnapshot(directory, acquired, source.getCatalog(), verifier);
@@ -118,7 +119,29 @@ final class SnapshotStore {
             retainedFiles.removeAll(previousFiles);
         }
         deleteUncommittedFiles(List.copyOf(previousFiles));
+        mapCommittedSegments();
         committedSeqNo = acquired.maxSeqNo;
+    }
+
+    /** Replaces the committed segments on the heap by their files. The contents of the index do not change. */
+    private void mapCommittedSegments() throws IOException {
+        synchronized (updateLock) {
+            IndexSnapshot current = acquireSnapshot();
+            try (Closeable _ = current::decRef;
+                    SegmentReferences references = new SegmentReferences()) {
+                List<SegmentLeaf> segments = new ArrayList<>();
+                for (SegmentLeaf segment : current.segments) {
+                    segments.add(
+                            segment.isOnHeap() && isRetained(segment.getInfo().fileName())
+                                    ? references.addReference(directory.mapSegment(segment))
+                                    : segment);
+                }
+                if (!segments.equals(current.segments)) {
+                    swapSnapshot(new IndexSnapshot(segments, current.maxSeqNo, source))
+                            .decRef();
+                }
+            }
+        }
     }
 
     /** Deletes those of the obsolete {@code fileNames} that no commit needs. The next commit deletes the others. */
@@ -138,15 +161,19 @@ final class SnapshotStore {
         }
     }
 
-    /** Returns the snapshot that is no longer current, so that it is released outside the monitor. */
     private synchronized IndexSnapshot publishSnapshot(IndexSnapshot next, long[] deletedSeqNos) {
+        changedSinceCommit = true;
+        unsealedDeletions.add(deletedSeqNos);
+        return swapSnapshot(next);
+    }
+
+    /** Returns the snapshot that is no longer current, so that it is released outside the monitor. */
+    private synchronized IndexSnapshot swapSnapshot(IndexSnapshot next) {
         if (closed) {
             return next;
         }
         IndexSnapshot previous = snapshot;
         snapshot = next;
-        changedSinceCommit = true;
-        unsealedDeletions.add(deletedSeqNos);
         return previous;
     }
 

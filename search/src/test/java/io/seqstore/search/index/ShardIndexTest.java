@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -39,19 +40,83 @@ import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardIndexTest {
+    private static final int HEAP_BUDGET_BYTES = 1 << 20;
+
     private final Random random = new Random(1);
     private final MemoryOperationSource history = new MemoryOperationSource("{}");
     private final Map<String, Long> liveSeqNos = new HashMap<>();
+    private final Semaphore heapBudget = new Semaphore(0);
+    private int heapBudgetBytes;
 
     @TempDir
     Path directory;
 
+    @AfterEach
+    void assertHeapBudgetIsReleased() {
+        assertThat(heapBudget.availablePermits()).isEqualTo(heapBudgetBytes);
+    }
+
     @Test
-    void reopensAtTheLastCommitAndRepeatsLaterDeletions() throws IOException {
+    void keepsSmallSegmentsOnTheHeapUntilTheCommit() throws IOException {
+        setHeapBudget(HEAP_BUDGET_BYTES);
+        try (ShardIndex index = openIndex("copy")) {
+            for (int round = 0; round < 30; round++) {
+                index.indexOperations(appendOperations(40));
+                index.getMerger().mergeSegments();
+                assertLiveDocuments(index);
+            }
+            assertThat(directory.resolve("copy")).doesNotExist();
+            assertThat(index.getCommittedSeqNo()).isEqualTo(-1);
+
+            try (SearchView view = index.acquireView()) {
+                List<Long> expected = readLiveSeqNos(view);
+                index.commit();
+                assertThat(readLiveSeqNos(view)).isEqualTo(expected);
+                assertThat(heapBudget.availablePermits()).isLessThan(HEAP_BUDGET_BYTES);
+            }
+            assertHeapBudgetIsReleased();
+            assertThat(index.hasUncommittedChanges()).isFalse();
+            assertLiveDocuments(index);
+        }
+        try (ShardIndex index = openIndex("copy")) {
+            assertLiveDocuments(index);
+        }
+    }
+
+    @Test
+    void movesASegmentToAFileWhenItOutgrowsTheHeapBudget() throws IOException {
+        setHeapBudget(200_000);
+        try (ShardIndex index = openIndex("copy")) {
+            for (int number = 0; number < 20_000; number++) {
+                String id = "id" + number;
+                liveSeqNos.put(id, history.appendOperation(id, "{\"message\":\"common " + random.nextLong() + "\"}"));
+            }
+            index.indexOperations(history.getMaxSeqNo());
+            assertThat(listFiles("copy")).isNotEmpty();
+            index.commit();
+            assertHeapBudgetIsReleased();
+
+            // One merge takes at most 32 segments, so the second pass leaves a single one.
+            index.getMerger().forceMerge();
+            index.getMerger().forceMerge();
+
+            assertThat(index.getSizeBytes()).isGreaterThan(200_000);
+            assertHeapBudgetIsReleased();
+            assertLiveDocuments(index);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_000, HEAP_BUDGET_BYTES})
+    void reopensAtTheLastCommitAndRepeatsLaterDeletions(int budgetBytes) throws IOException {
+        setHeapBudget(budgetBytes);
         try (ShardIndex index = openIndex("copy")) {
             index.indexOperations(appendOperations(500));
             index.commit();
@@ -66,8 +131,10 @@ class ShardIndexTest {
         }
     }
 
-    @Test
-    void keepsDeletionsThatArriveDuringMergesAndCommits() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_000, HEAP_BUDGET_BYTES})
+    void keepsDeletionsThatArriveDuringMergesAndCommits(int budgetBytes) throws Exception {
+        setHeapBudget(budgetBytes);
         AtomicBoolean finished = new AtomicBoolean();
         try (ShardIndex index = openIndex("copy");
                 ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -204,8 +271,10 @@ class ShardIndexTest {
         }
     }
 
-    @Test
-    void importsSealedRangesAndIndexesTheMissedOnes() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_000, HEAP_BUDGET_BYTES})
+    void importsSealedRangesAndIndexesTheMissedOnes(int budgetBytes) throws IOException {
+        setHeapBudget(budgetBytes);
         try (ShardIndex primary = openIndex("primary");
                 ShardIndex replica = openIndex("replica")) {
             for (int round = 0; round < 20; round++) {
@@ -384,7 +453,14 @@ class ShardIndexTest {
     }
 
     private ShardIndex openIndex(String name) throws IOException {
-        return new ShardIndex(directory.resolve(name), history, new IndexResources(1 << 20, ForkJoinPool.commonPool()));
+        return new ShardIndex(
+                directory.resolve(name), history, new IndexResources(1 << 20, ForkJoinPool.commonPool(), heapBudget));
+    }
+
+    /** Without a budget, every segment is a file. */
+    private void setHeapBudget(int budgetBytes) {
+        heapBudgetBytes = budgetBytes;
+        heapBudget.release(budgetBytes);
     }
 
     private List<FieldMapping> listTypes() {

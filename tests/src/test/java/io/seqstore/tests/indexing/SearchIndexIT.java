@@ -147,12 +147,12 @@ class SearchIndexIT {
     @Tag(LARGE_BATCHES)
     void refreshSharesAnUnfinishedBatch() {
         // A replica stops waiting for a slow primary, so a busy machine can need several rounds. All fit in one batch.
-        for (int round = 0; round < 8 && !replicasShareASegment(); round++) {
+        for (int round = 0; round < 8 && !replicasImportedTheSameSegment(); round++) {
             writeDocuments(2);
             cluster.getClient().post("/logs/_refresh").requireSuccess();
         }
 
-        assertThat(replicasShareASegment()).isTrue();
+        assertThat(replicasImportedTheSameSegment()).isTrue();
         replicas.forEach(this::assertSearchResult);
     }
 
@@ -209,6 +209,11 @@ class SearchIndexIT {
     private boolean replicasShareASegment() {
         return replicas.stream()
                 .allMatch(replica -> listSegmentNames(replica).stream().anyMatch(listSegmentNames(primary)::contains));
+    }
+
+    /** Replicas import only from the primary, which has no file of a small segment before its commit. */
+    private boolean replicasImportedTheSameSegment() {
+        return listSegmentNames(replicas.getFirst()).stream().anyMatch(listSegmentNames(replicas.getLast())::contains);
     }
 
     private List<String> listSegmentNames(String nodeName) {

@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.lucene.util.FixedBitSet;
@@ -28,24 +29,42 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexDirectory {
     private final Path path;
+    private final Semaphore heapBudget;
     private volatile @Nullable CorruptDataException corruption;
     private boolean created;
     private volatile boolean closed;
 
+    /** Creates a directory in which every segment is a file. */
     public IndexDirectory(Path path) {
-        this.path = path;
+        this(path, new Semaphore(0));
     }
 
-    /** Writes a new segment, without syncing it, and opens it. */
+    /** @param heapBudget has one permit for each byte that small segments may take on the heap */
+    public IndexDirectory(Path path, Semaphore heapBudget) {
+        this.path = path;
+        this.heapBudget = heapBudget;
+    }
+
+    /** Writes a new segment, to the heap if it fits or else to a file that is not synced, and opens it. */
     public SegmentLeaf writeSegment(
             int documentCount, long firstSeqNo, long lastSeqNo, IOConsumer<SegmentWriter> fields) throws IOException {
         String fileName =
                 firstSeqNo + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".search";
-        return addSegment(new SegmentInfo(fileName, documentCount, firstSeqNo, lastSeqNo), stream -> {
+        SegmentInfo info = new SegmentInfo(fileName, documentCount, firstSeqNo, lastSeqNo);
+        try (SpillingOutputStream stream = new SpillingOutputStream(heapBudget, () -> createFile(fileName))) {
             SegmentWriter writer = new SegmentWriter(stream);
             fields.accept(writer);
             writer.finishSegment();
-        });
+            if (!stream.hasSpilled()) {
+                byte[] bytes = stream.takeBytes();
+                SegmentData data = createData(info, MemorySegment.ofArray(bytes));
+                return new SegmentLeaf(new Segment(info, data, bytes, () -> heapBudget.release(bytes.length)), null);
+            }
+        } catch (IOException | RuntimeException e) {
+            deleteFile(fileName);
+            throw e;
+        }
+        return openSegment(info, null);
     }
 
     /** Stores the bytes of a segment, without syncing them, and opens it. */
@@ -63,14 +82,28 @@ public final class IndexDirectory {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path.resolve(info.fileName()))) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            SegmentData data = new SegmentData(bytes, defect -> reportCorruption(info.fileName(), defect));
-            return new SegmentLeaf(new Segment(info, data, arena), liveDocuments);
+            return new SegmentLeaf(new Segment(info, createData(info, bytes), null, arena::close), liveDocuments);
         } catch (NoSuchFileException _) {
             throw reportCorruption(info.fileName(), "it is missing");
         } catch (IOException | CorruptDataException | InternalError e) {
             arena.close();
             throw e;
         }
+    }
+
+    /** Makes the file of {@code leaf} durable. It is written first if the segment is on the heap. */
+    public void syncSegment(SegmentLeaf leaf) throws IOException {
+        if (leaf.segment.heapBytes != null) {
+            try (OutputStream stream = createFile(leaf.getInfo().fileName())) {
+                stream.write(leaf.segment.heapBytes);
+            }
+        }
+        syncFile(leaf.getInfo().fileName());
+    }
+
+    /** Returns a reader with the contents of {@code leaf} that maps its file. Requires {@link #syncSegment}. */
+    public SegmentLeaf mapSegment(SegmentLeaf leaf) throws IOException {
+        return openSegment(leaf.getInfo(), leaf.liveDocuments);
     }
 
     public boolean hasFile(String fileName) throws IOException {
@@ -94,10 +127,6 @@ public final class IndexDirectory {
             Files.move(path.resolve(temporaryName), path.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
         }
         IOUtils.fsync(path, true);
-    }
-
-    public void syncFile(String fileName) throws IOException {
-        IOUtils.fsync(path.resolve(fileName), false);
     }
 
     /** A deleted segment stays readable through its mapping. */
@@ -132,6 +161,14 @@ public final class IndexDirectory {
 
     public synchronized void close() {
         closed = true;
+    }
+
+    private SegmentData createData(SegmentInfo info, MemorySegment bytes) {
+        return new SegmentData(bytes, defect -> reportCorruption(info.fileName(), defect));
+    }
+
+    private void syncFile(String fileName) throws IOException {
+        IOUtils.fsync(path.resolve(fileName), false);
     }
 
     private synchronized OutputStream createFile(String fileName) throws IOException {

@@ -1,26 +1,29 @@
 package io.seqstore.search.index.segment;
 
 import io.seqstore.search.index.format.SegmentData;
-import java.lang.foreign.Arena;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.RefCount;
 import org.jspecify.annotations.Nullable;
 
-/** A mapped segment file, shared by the readers that differ only in their deletions. The last reference unmaps it. */
-final class Segment extends RefCount<Arena> {
+/** The bytes of a segment, shared by the readers that differ only in their deletions. The last reference frees them. */
+final class Segment extends RefCount<Runnable> {
     private static final long VERIFICATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     final SegmentInfo info;
     final SegmentData data;
+
+    /** Null if the segment is a mapped file. */
+    final byte @Nullable [] heapBytes;
 
     /** Soft, so that idle segments with many fields need no heap. */
     private volatile SoftReference<@Nullable SegmentFields> fields = new SoftReference<>(null);
 
     private volatile long verificationStartNanos = System.nanoTime();
 
-    Segment(SegmentInfo info, SegmentData data, Arena arena) {
-        super(arena);
+    Segment(SegmentInfo info, SegmentData data, byte @Nullable [] heapBytes, Runnable releaser) {
+        super(releaser);
+        this.heapBytes = heapBytes;
         this.info = info;
         this.data = data;
     }
@@ -43,6 +46,6 @@ final class Segment extends RefCount<Arena> {
 
     @Override
     protected void release() {
-        get().close();
+        get().run();
     }
 }

@@ -43,6 +43,11 @@ public final class SegmentLeaf extends PlainLeafReader {
         return segment.info;
     }
 
+    /** Returns whether the bytes are on the heap. Such a segment has no file until it is committed. */
+    public boolean isOnHeap() {
+        return segment.heapBytes != null;
+    }
+
     public long getSizeBytes() {
         return segment.data.getSizeBytes();
     }

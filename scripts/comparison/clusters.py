@@ -27,6 +27,8 @@ class Resources:
     heap: str
     base_port: int
     opensearch_prefix: Path | None
+    release_directory: Path | None
+    processor_count: int | None
 
 
 def wait_until(condition: Callable[[], Any], description: str, timeout_seconds: float = 600) -> None:
@@ -62,7 +64,8 @@ class Cluster(abc.ABC):
         return self.resources.base_port + 10 + 2 * index
 
     def get_common_settings(self, index: int) -> dict[str, Any]:
-        return {
+        processor_count = self.resources.processor_count
+        return ({"node.processors": processor_count} if processor_count else {}) | {
             "node.name": f"node-{index}",
             "network.host": "127.0.0.1",
             "http.port": self.resources.base_port + index,
@@ -89,6 +92,10 @@ class Cluster(abc.ABC):
     def get_resident_mebibytes(self, index: int) -> int:
         status = Path(f"/proc/{self.processes[index].pid}/status").read_text()
         return int(re.findall(r"VmRSS:\s+(\d+)", status)[0]) // 1024
+
+    def get_cpu_seconds(self, index: int) -> float:
+        fields = Path(f"/proc/{self.processes[index].pid}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
     def launch_node(self, index: int) -> None:
         node_directory = self.directory / f"node-{index}"
@@ -120,6 +127,9 @@ class Cluster(abc.ABC):
 
 
 class SeqstoreCluster(Cluster):
+    def get_launcher(self) -> Path:
+        return SEQSTORE
+
     def prepare_node(self, index: int, node_directory: Path) -> list[str]:
         controllers = ",".join(f"node-{peer}@127.0.0.1:{self.get_transport_port(peer)}" for peer in NODE_RANGE)
         settings = self.get_common_settings(index) | {
@@ -132,10 +142,18 @@ class SeqstoreCluster(Cluster):
         return [
             "env",
             java_options,
-            str(SEQSTORE),
+            str(self.get_launcher()),
             "server",
             *(f"--setting={key}={value}" for key, value in settings.items()),
         ]
+
+
+class ReleaseCluster(SeqstoreCluster):
+    """The servers of release 0.1.0. The load generator is that of this checkout."""
+
+    def get_launcher(self) -> Path:
+        assert self.resources.release_directory is not None
+        return self.resources.release_directory / "bin" / "seqstore"
 
 
 class OpenSearchCluster(Cluster):
@@ -188,6 +206,7 @@ class TunedOpenSearchCluster(OpenSearchCluster):
 
 SYSTEMS: dict[str, type[Cluster]] = {
     "seqstore": SeqstoreCluster,
+    "0.1.0": ReleaseCluster,
     "opensearch": OpenSearchCluster,
     "opensearch-tuned": TunedOpenSearchCluster,
 }

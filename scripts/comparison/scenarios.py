@@ -25,6 +25,7 @@ MISSED_OPERATION_COUNT = 1_350_000
 @dataclasses.dataclass
 class Run:
     cluster: Cluster
+    jit_warmup_seconds: int
     warmup_seconds: int
     duration_seconds: int
     extra_options: list[str]
@@ -72,6 +73,27 @@ def wait_for_report(bench: subprocess.Popen[str]) -> Report:
 
 def measure_load(options: str, run: Run) -> Report:
     return wait_for_report(run.start_bench(f"{options} --timeline={run.timeline_file}"))
+
+
+def measure_user_load(options: str, run: Run) -> Report:
+    """Run the same load on other indices first, because compilation takes minutes to settle at this rate."""
+    options = f"--rate={NODE_DOCUMENTS_PER_SECOND} {options}"
+    if run.jit_warmup_seconds > 0:
+        report = wait_for_report(run.start_bench(f"{options} --warmup=0 --duration={run.jit_warmup_seconds}"))
+        if report.get("wrong_answers"):
+            raise RuntimeError(f"wrong answers during the JIT warm-up: {report.get('wrong_answer_examples')}")
+    return measure_load(options, run)
+
+
+def measure_idle(options: str, run: Run) -> Report:
+    """Write for 10 s, leave the cluster idle during both warm-ups, and then read the CPU time of its nodes."""
+    cluster = run.cluster
+    report = measure_load(f"--rate={NODE_DOCUMENTS_PER_SECOND} {options} --warmup=0 --duration=10 --keep-indices", run)
+    time.sleep(run.jit_warmup_seconds + run.warmup_seconds)
+    start_cpu_seconds = sum(map(cluster.get_cpu_seconds, NODE_RANGE))
+    time.sleep(run.duration_seconds)
+    cpu_seconds = sum(map(cluster.get_cpu_seconds, NODE_RANGE)) - start_cpu_seconds
+    return report | {"idle_cpu_percent": round(100 * cpu_seconds / len(NODE_RANGE) / run.duration_seconds, 2)}
 
 
 def measure_peak_rate(run: Run) -> int:
@@ -264,11 +286,21 @@ class Scenario:
     # Dotted paths into the report.
     metrics: tuple[str, ...]
     heap: str | None = None
+    processor_count: int | None = None
     seqstore_only: bool = False
 
 
 def define_load(options: str, *metrics: str) -> Scenario:
     return Scenario(partial(measure_load, options), metrics or ("cpu_micros_per_document",))
+
+
+def define_user_load(options: str) -> Scenario:
+    metrics = ("cpu_micros_per_document", "latency_ms.p99")
+    return Scenario(partial(measure_user_load, options), metrics, heap="4g", processor_count=2)
+
+
+def define_idle(options: str) -> Scenario:
+    return Scenario(partial(measure_idle, options), ("idle_cpu_percent",), heap="4g", processor_count=2)
 
 
 SEARCH_METRICS = [
@@ -279,6 +311,12 @@ SEARCH_METRICS = [
 STALL_METRICS = ("stall_ms", "failed_documents")
 
 SCENARIOS: dict[str, Scenario] = {
+    "steady": define_user_load("--shards=45"),
+    "dashboards": define_user_load("--shards=45 --bulk-size=100 --searches-per-second=10"),
+    "tenants": define_user_load("--indices=15 --shards=3 --bulk-size=100 --mapping=dynamic --searches-per-second=10"),
+    "scattered-ids": define_user_load("--shards=45 --client-ids --bulk-size=200"),
+    "idle-45-copies": define_idle("--shards=45"),
+    "idle-1000-copies": define_idle("--indices=20 --shards=50"),
     "reference": define_load("", "cpu_micros_per_document", "documents_per_second", "disk_bytes_per_document"),
     "45-copies": define_load("--shards=45"),
     "one-shard": define_load("--shards=1 --writers=64", "cpu_micros_per_document", "documents_per_second"),

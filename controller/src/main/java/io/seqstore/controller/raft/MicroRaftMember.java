@@ -84,6 +84,7 @@ public final class MicroRaftMember implements Raft {
     private final StateMachine stateMachine;
     private final String nodeName;
     private final NodeHost loop = new NodeHost();
+    private final TickTimer tickTimer;
     private final TimeoutBackoff backoff = new TimeoutBackoff();
     private final Map<String, NodeAddress> addressOverrides = new HashMap<>();
     private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
@@ -101,6 +102,7 @@ public final class MicroRaftMember implements Raft {
         this.settings = settings;
         this.ports = ports;
         this.stateMachine = stateMachine;
+        tickTimer = new TickTimer(loop, ports.monotonicMillis(), this::runTick, this::countTicksUntilDue);
         nodeName = settings.localAddress().name();
         settings.initialVoters().forEach(voter -> addressOverrides.put(voter.name(), voter));
         voters = resolveVoters(settings.initialVoters());
@@ -126,7 +128,6 @@ public final class MicroRaftMember implements Raft {
                     ? CompletableFuture.failedFuture(createUnavailableError("its Raft directory is not open"))
                     : completedFuture(status.encode());
         });
-        loop.scheduleRepeated(MicroRaftScheduler.TICK_MILLIS, this::runTick);
         return started;
     }
 
@@ -310,6 +311,13 @@ public final class MicroRaftMember implements Raft {
                             + "; if all are running, the one with the most advanced Raft log has logged the reason",
                     current.gate.findPeers(getStatus(current)));
         }
+    }
+
+    /** Until the directory is current, the gate needs every tick. */
+    private int countTicksUntilDue() {
+        return session == null || session.node == null || ports.directory().getState() != DirectoryState.CURRENT
+                ? 1
+                : session.node.countTicksUntilDue();
     }
 
     /** Follows every task: runs what the task has queued in MicroRaft, and acts on the result. */
@@ -531,12 +539,21 @@ public final class MicroRaftMember implements Raft {
 
         private void runTask(Runnable task) {
             try {
+                tickTimer.beginTask();
                 task.run();
             } finally {
+                finishTask();
+            }
+        }
+
+        private void finishTask() {
+            try {
                 if (session != null) {
                     advanceSession(session);
                     publishStatus();
                 }
+            } finally {
+                tickTimer.endTask();
             }
         }
     }

@@ -141,6 +141,10 @@ final class MicroRaftNode implements Transport {
         }
     }
 
+    int countTicksUntilDue() {
+        return scheduler.countTicksUntilDue();
+    }
+
     /** Lets the timeouts expire repeatedly, until the term changes or a leader is heard. */
     void startElection() {
         boolean scheduled = remainingAttemptCount > 0;

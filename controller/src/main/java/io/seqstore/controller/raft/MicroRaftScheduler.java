@@ -55,6 +55,15 @@ final class MicroRaftScheduler implements RaftNodeExecutor {
         clockMillis += TICK_MILLIS * TIME_SCALE / multiplier;
     }
 
+    /** Returns the number of ticks after which the first timer is due, or 1 if there is no timer. */
+    int countTicksUntilDue() {
+        long dueMillis = timers.isEmpty() ? timerMillis : Long.MAX_VALUE;
+        for (Timer timer : timers) {
+            dueMillis = Math.min(dueMillis, timer.dueMillis);
+        }
+        return (int) Math.max(1, Math.ceilDiv(dueMillis - timerMillis, TICK_MILLIS * TIME_SCALE));
+    }
+
     /** Advances the clock as if nothing had been heard for a timeout. */
     void expireClock() {
         clockMillis += TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS);

@@ -2,6 +2,7 @@ package io.seqstore.controller.raft;
 
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Messenger;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,4 +11,4 @@ import java.util.random.RandomGenerator;
  * @param eventLoop blocks on the disk, and measures time in ticks. In production it runs nothing else.
  * @param random used only on {@code eventLoop}
  */
-public record RaftPorts(EventLoop eventLoop, Messenger messenger, RaftDirectory directory, RandomGenerator random) {}
+public record RaftPorts(EventLoop eventLoop, Messenger messenger, RaftDirectory directory, RandomGenerator random, LongSupplier monotonicMillis) {}

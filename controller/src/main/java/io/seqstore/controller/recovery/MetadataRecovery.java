@@ -48,7 +48,6 @@ import org.slf4j.LoggerFactory;
 public final class MetadataRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataRecovery.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
-    private static final long TICK_MILLIS = 100;
     private static final long REPLAY_INTERVAL_MILLIS = 1_000;
 
     private final String nodeName;
@@ -93,7 +92,6 @@ public final class MetadataRecovery {
         messenger.registerHandler(
                 MessageTypes.APPROVE_RECOVERY,
                 (_, approval) -> completedFuture(approval).thenComposeAsync(this::handleApproval, loop));
-        loop.scheduleRepeated(TICK_MILLIS, this::runTick);
     }
 
     /** Notes what a node has seen committed. No candidate with a shorter log is supported. */
@@ -134,9 +132,9 @@ public final class MetadataRecovery {
         return raft.approveRejoin(gateId).thenApply(_ -> new WireWriter(0));
     }
 
-    /** A failed round or request is repeated in the next round. */
-    private void runTick() {
-        elapsedMillis += TICK_MILLIS;
+    /** Starts a round if one is due. A failed round or request is repeated in the next round. */
+    public void advanceTime(long tickMillis) {
+        elapsedMillis += tickMillis;
         if (roundRunning || elapsedMillis < nextRoundMillis) {
             return;
         }

@@ -269,6 +269,7 @@ public final class ControllerCore {
 
     private void runTick() {
         failureDetector.advanceTick();
+        recovery.advanceTime(FailureDetector.TICK_MILLIS);
         updateLeadership();
         if (++tickCount % TICKS_PER_SECOND == 0) {
             publisher.expirePolls(raft.getVoters(), ports.getMonotonicMillis());

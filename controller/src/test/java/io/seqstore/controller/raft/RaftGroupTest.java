@@ -113,6 +113,7 @@ class RaftGroupTest {
         group.isolateMembers(List.of(leader.name, group.findFollowers().getFirst()));
         CompletableFuture<?> confirmation = group.confirmLeadership(leader);
         assertThat(group.succeeds(group.appendEntry(leader, 8))).isFalse();
+        group.waitUntil(confirmation::isDone);
         assertThat(confirmation).isCompletedExceptionally();
     }
 

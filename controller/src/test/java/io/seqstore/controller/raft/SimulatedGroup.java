@@ -273,7 +273,7 @@ final class SimulatedGroup {
             directory = new RaftDirectory(machine.disk, DATA_DIRECTORY, machine.runtimeRecord, _ -> "");
             raft = new MicroRaftMember(
                     new RaftSettings(machine.address, configuredVoters, Duration.ofMillis(-1), snapshotInterval),
-                    new RaftPorts(this, this, directory, random),
+                    new RaftPorts(this, this, directory, random, () -> nowMillis + getBusyMillis()),
                     this);
         }
 

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PressureMonitor {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(1_500);
+    private static final long POLL_INTERVAL_MILLIS = 250;
 
     private final Peers peers;
+    private final AtomicBoolean pollScheduled = new AtomicBoolean();
 
     private final Map<String, NodePressure> peerPressures = new ConcurrentHashMap<>();
     private volatile DoubleSupplier backlogRatio = () -> 0;
@@ -129,12 +133,23 @@ public final class PressureMonitor {
     void recordPeerPressure(String nodeName, NodePressure pressure) {
         if (pressure.isElevated()) {
             peerPressures.put(nodeName, pressure);
+            schedulePoll();
         } else if (!peerPressures.isEmpty()) {
             peerPressures.remove(nodeName);
         }
     }
 
-    void pollPeers() {
+    /** Polls repeat only while some peer is under pressure. */
+    private void schedulePoll() {
+        if (!peerPressures.isEmpty() && pollScheduled.compareAndSet(false, true)) {
+            CompletableFuture.delayedExecutor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(this::pollPeers);
+        }
+    }
+
+    private void pollPeers() {
+        pollScheduled.set(false);
+        schedulePoll();
         peerPressures.keySet().forEach(this::pollPeer);
     }
 

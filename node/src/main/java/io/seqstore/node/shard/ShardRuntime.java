@@ -100,7 +100,6 @@ public final class ShardRuntime implements Closeable {
                 new DefaultThreadFactory("shard-files", true));
         Duration monitorInterval = Duration.ofMillis(MONITOR_INTERVAL_MILLIS);
         PeriodicTasks.scheduleTask(fileExecutor, Duration.ZERO, monitorInterval, floodStageMonitor::checkDisk);
-        PeriodicTasks.scheduleTask(fileExecutor, Duration.ZERO, monitorInterval, pressure::pollPeers);
     }
 
     private static void monitorCpuStarvation(ShardLoop loop, PressureMonitor pressure) {

@@ -29,7 +29,8 @@ public final class ControllerServer implements AutoCloseable {
                 snapshotInterval);
         RaftDirectory directory = RaftDirectory.createLocal(
                 address.name(), ports.getDataDirectory(), settings.get(ControllerSettings.PATH_RUNTIME));
-        var raftPorts = new RaftPorts(ports.createEventLoop("raft"), ports, directory, ports.getRandom(), ports::getMonotonicMillis);
+        var raftPorts = new RaftPorts(
+                ports.createEventLoop("raft"), ports, directory, ports.getRandom(), ports::getMonotonicMillis);
         var options = new ControllerOptions(
                 settings.get(ControllerSettings.NODE_TIMEOUT),
                 settings.get(ControllerSettings.LOW_WATERMARK_PERCENT),

@@ -333,7 +333,7 @@ public final class MicroRaftMember implements Raft {
                 stopped = true;
                 closeSession();
                 stateMachine.handleFailure(failure);
-            } else if (!running || current.store.getFailure() != null) {
+            } else if (session == current && (!running || current.store.getFailure() != null)) {
                 String reason = String.valueOf(current.store.getFailure());
                 closeSession();
                 scheduleReopening(reason);

@@ -11,4 +11,9 @@ import java.util.random.RandomGenerator;
  * @param eventLoop blocks on the disk, and measures time in ticks. In production it runs nothing else.
  * @param random used only on {@code eventLoop}
  */
-public record RaftPorts(EventLoop eventLoop, Messenger messenger, RaftDirectory directory, RandomGenerator random, LongSupplier monotonicMillis) {}
+public record RaftPorts(
+        EventLoop eventLoop,
+        Messenger messenger,
+        RaftDirectory directory,
+        RandomGenerator random,
+        LongSupplier monotonicMillis) {}

@@ -92,7 +92,8 @@ public final class ControllerMachine {
                 Duration.ofMillis(-1),
                 spec.snapshotInterval());
         var directory = new RaftDirectory(disk, ports.getDataDirectory(), progressRecord, _ -> "");
-        var raftPorts = new RaftPorts(ports.createEventLoop("raft"), ports, directory, ports.getRandom(), ports::getMonotonicMillis);
+        var raftPorts = new RaftPorts(
+                ports.createEventLoop("raft"), ports, directory, ports.getRandom(), ports::getMonotonicMillis);
         var core = new ControllerCore(
                 spec.createOptions(BUILDS.get(build)),
                 ports,

@@ -108,6 +108,12 @@ final class OpenCopy {
         context.getReads().tick(role);
     }
 
+    void persistState() {
+        if (!isInstalling()) {
+            log.persistState();
+        }
+    }
+
     boolean isIdle() {
         return !log.hasPendingSync() && context.getReads().isEmpty() && role.isIdle();
     }

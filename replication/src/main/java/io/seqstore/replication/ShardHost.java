@@ -50,6 +50,7 @@ public final class ShardHost {
     private final LinkedHashSet<LocalShard> shardsToFlush = new LinkedHashSet<>();
     private final Set<LocalShard> activeShards = new LinkedHashSet<>();
     private final DetachedCopyCleaner detachedCopyCleaner;
+    private final LazyStateWriter stateWriter = new LazyStateWriter();
     private boolean started;
     private long nextSweepMillis;
     private @Nullable Exception logFailure;
@@ -170,16 +171,9 @@ public final class ShardHost {
 
     /** Acts on all events since the last flush. */
     public void flush() {
-        while (!shardsToFlush.isEmpty()) {
-            LocalShard shard = shardsToFlush.removeFirst();
-            if (logFailure != null) {
-                shard.failCopy(logFailure);
-            }
-            shard.flush();
-            if (shard.isDeleted()) {
-                shards.remove(shard.getShardId(), shard);
-            }
-        }
+        flushScheduledShards();
+        stateWriter.writeStatesIfDue(context.getNowMillis());
+        flushScheduledShards();
     }
 
     /** Executes one attempt of a write if this node has the primary of the attempt's term. The callback runs once. */
@@ -233,6 +227,20 @@ public final class ShardHost {
                 .map(LocalShard::getStatus)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private void flushScheduledShards() {
+        while (!shardsToFlush.isEmpty()) {
+            LocalShard shard = shardsToFlush.removeFirst();
+            if (logFailure != null) {
+                shard.failCopy(logFailure);
+            }
+            shard.flush();
+            stateWriter.inspectShard(shard, context.getNowMillis());
+            if (shard.isDeleted()) {
+                shards.remove(shard.getShardId(), shard);
+            }
+        }
     }
 
     private void addShard(ShardId shardId, @Nullable CopyStore recoveredStore) {

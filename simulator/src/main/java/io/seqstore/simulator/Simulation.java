@@ -24,6 +24,7 @@ public final class Simulation {
     public static Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         SimulatedCluster cluster = SimulatedCluster.start(drawSpec(scheduler), drawControllers(scheduler), scheduler);
+        cluster.getNetwork().setDelayingLazyMessages(seed % 2 == 1);
         try {
             runFaultsAndRepair(cluster, scheduler);
         } catch (EveryCandidateLost _) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -40,6 +41,7 @@ public final class StorageThreads implements AutoCloseable {
     private final List<Thread> threads = new ArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile LongConsumer syncListener = durationNanos -> {};
+    private volatile Executor commitTrigger = Runnable::run;
     private long scrubDebtBytes;
 
     private StorageThreads(NodeStorage storage, Consumer<Exception> logFailureListener) {
@@ -70,6 +72,14 @@ public final class StorageThreads implements AutoCloseable {
         this.syncListener = syncListener;
     }
 
+    /**
+     * Sets the executor to which the first append of a group hands the wake-up of the commit thread. A writer that runs the
+     * wake-up after its remaining appends gets one fsync for all of them.
+     */
+    public void setCommitTrigger(Executor commitTrigger) {
+        this.commitTrigger = commitTrigger;
+    }
+
     private void startThreads(LongConsumer durableListener) {
         Thread flushThread = startLoop("flush", () -> {
             storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
@@ -90,7 +100,8 @@ public final class StorageThreads implements AutoCloseable {
     private void runCommits(LongConsumer durableListener, Thread flushThread) throws IOException {
         WriteAheadLog wal = context.wal;
         Thread commitThread = Thread.currentThread();
-        wal.setAppendListener(() -> LockSupport.unpark(commitThread));
+        Runnable wakeUp = () -> LockSupport.unpark(commitThread);
+        wal.setAppendListener(() -> commitTrigger.execute(wakeUp));
 
         for (long reportedPosition = 0; !context.stopping; ) {
             if (wal.getAppendedPosition() == reportedPosition) {

@@ -26,7 +26,13 @@ public final class ShardLoops {
         this.pressure = pressure;
         Transport transport = peers.getTransport();
         for (EventExecutor thread : transport.getDataEventLoopGroup()) {
-            loops.add(new ShardLoop(thread, new CoalescingOutbox(peers, pressure)));
+            CoalescingOutbox outbox = new CoalescingOutbox(
+                    (nodeName, lane, frame) -> peers.sendMessage(nodeName, lane, MessageTypes.REPLICATION, frame),
+                    pressure::getLocalPressure,
+                    ShardLoop::getMonotonicMillis);
+            ShardLoop loop = new ShardLoop(thread, outbox);
+            loop.addPoller(outbox::releaseDueMessages);
+            loops.add(loop);
         }
         transport.registerHandler(MessageTypes.REPLICATION, this::dispatchFrame);
         transport.addDisconnectListener(this::dispatchDisconnection);
@@ -43,6 +49,17 @@ public final class ShardLoops {
     /** Consecutive shards of an index go to consecutive loops, so one busy index uses all of them. */
     public int getLoopIndex(ShardId shardId) {
         return Math.floorMod(shardId.indexId() + shardId.shardNumber(), loops.size());
+    }
+
+    /** Runs {@code task} after the present pass if the caller is a loop, and otherwise at once. */
+    void runAfterPass(Runnable task) {
+        for (EventExecutor thread : peers.getTransport().getDataEventLoopGroup()) {
+            if (thread.inEventLoop() && !thread.isShuttingDown()) {
+                thread.execute(task);
+                return;
+            }
+        }
+        task.run();
     }
 
     void notifyHosts(Consumer<ShardHost> event) {

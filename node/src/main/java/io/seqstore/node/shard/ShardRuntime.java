@@ -89,6 +89,7 @@ public final class ShardRuntime implements Closeable {
                 },
                 failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),
                 (shardId, failure) -> loops.getLoop(shardId).notifyHost(host -> host.failCopy(shardId, failure)));
+        storageThreads.setCommitTrigger(loops::runAfterPass);
         DiskWaitEstimator diskWaitEstimator = DiskWaitEstimator.createForThisProcess();
         storageThreads.setSyncListener(durationNanos -> {
             long waitMillis = diskWaitEstimator.estimateWaitMillis(durationNanos);

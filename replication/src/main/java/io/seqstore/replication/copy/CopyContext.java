@@ -47,11 +47,17 @@ public final class CopyContext {
     }
 
     public void sendMessage(String nodeName, long replicaIncarnation, long sessionId, Payload payload) {
-        host.getPorts()
-                .outbox()
-                .sendMessage(
-                        nodeName,
-                        new ShardMessage(getShardId(), log.getTerm(), replicaIncarnation, sessionId, payload));
+        sendMessage(nodeName, replicaIncarnation, sessionId, payload, false);
+    }
+
+    /** As {@link #sendMessage}, but may wait for a frame to the same node if {@code lazy}. */
+    public void sendMessage(String nodeName, long replicaIncarnation, long sessionId, Payload payload, boolean lazy) {
+        ShardMessage message = new ShardMessage(getShardId(), log.getTerm(), replicaIncarnation, sessionId, payload);
+        if (lazy) {
+            host.getPorts().outbox().sendMessageLazily(nodeName, message);
+        } else {
+            host.getPorts().outbox().sendMessage(nodeName, message);
+        }
     }
 
     /** Returns whether the metadata lists this copy as in sync in its present incarnation. */

@@ -10,8 +10,20 @@ public final class Timeouts {
     /** How long a copy's checkpoint may stand behind before the primary asks for its gaps. */
     public static final long GAP_PROBE_MILLIS = 60;
 
-    /** How long after the last write the global checkpoint and the retention floor get an fsync of their own. */
+    /** How long a changed global checkpoint or retention floor waits for the fsync of any copy's batch. */
     public static final long LAZY_PERSIST_MILLIS = 200;
+
+    /** How long a message without a waiting receiver may wait for another message to the same node. */
+    public static final long LAZY_SEND_MILLIS = 200;
+
+    /**
+     * A copy without gaps is probed once it has been quiet for {@link #QUIET_MILLIS}, at the next multiple of this
+     * interval, so that the probes of a host share frames. With {@link #LAZY_PERSIST_MILLIS} the sum stays below the 1 s
+     * in which a global checkpoint is persisted, even if its announcement was lost.
+     */
+    public static final long PROBE_INTERVAL_MILLIS = 400;
+
+    public static final long QUIET_MILLIS = 300;
 
     /** How long a required copy may make no progress. */
     public static final long STALL_MILLIS = 1_800;

@@ -329,6 +329,11 @@ public final class CopyLog {
         return stateChanged;
     }
 
+    /** Returns the WAL position of this copy's last record. */
+    public long getAppendedPosition() {
+        return appendedPosition;
+    }
+
     public boolean hasPendingSync() {
         return !pendingSyncs.isEmpty();
     }

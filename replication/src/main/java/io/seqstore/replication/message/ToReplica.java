@@ -50,7 +50,7 @@ public sealed interface ToReplica extends Payload {
     record Checkpoint(long globalCheckpoint, long retentionFloor) implements ToReplica {}
 
     /**
-     * Asks the replica to persist the checkpoint and the floor, and to send a {@link ToPrimary.GapReport}.
+     * Announces the checkpoint and the floor, and asks for a {@link ToPrimary.GapReport}.
      *
      * @param followsCatchUp queues the probe behind catch-up messages, so that it does not report them as lost
      */

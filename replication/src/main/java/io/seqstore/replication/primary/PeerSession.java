@@ -52,6 +52,10 @@ final class PeerSession implements HistoryStream.Target {
 
     private boolean catchUpInTransit;
     private long announcedGlobalCheckpoint = -1;
+
+    /** The highest slot that a read on the copy may wait for. Checkpoints are announced at once until they cover it. */
+    private long readSeqNo = -1;
+
     private long reportedRetentionFloor = -1;
     private long sentRound;
     private long confirmedRound;
@@ -140,6 +144,11 @@ final class PeerSession implements HistoryStream.Target {
         }
     }
 
+    /** Notes that reads on the copy pass their barrier now, and may select any slot that it has been sent. */
+    void onBarrierPassed() {
+        readSeqNo = log.getMaxSeqNo();
+    }
+
     boolean isConfirmingTerm() {
         return confirmedRound < sentRound;
     }
@@ -191,8 +200,10 @@ final class PeerSession implements HistoryStream.Target {
             FaultPoints.hit(peer.isRequired() ? "reconciliation.report_received" : "catch_up.joined_live_stream");
         }
         if (isLive() && announcedGlobalCheckpoint < log.getGlobalCheckpoint()) {
+            boolean lazy = peer.isInSync() && announcedGlobalCheckpoint >= Math.max(readSeqNo, promotionSeqNo);
             announcedGlobalCheckpoint = log.getGlobalCheckpoint();
-            sendMessage(new ToReplica.Checkpoint(announcedGlobalCheckpoint, log.getRetentionFloor()));
+            ToReplica announcement = new ToReplica.Checkpoint(announcedGlobalCheckpoint, log.getRetentionFloor());
+            copy.sendMessage(peer.identity.nodeName(), peer.identity.incarnation(), id, announcement, lazy);
         }
     }
 
@@ -221,9 +232,7 @@ final class PeerSession implements HistoryStream.Target {
             return;
         }
         if (probedSlots == null) {
-            long delayMillis =
-                    checkpoint < log.getMaxSeqNo() ? Timeouts.GAP_PROBE_MILLIS : Timeouts.LAZY_PERSIST_MILLIS;
-            if (nowMillis - quietSinceMillis < delayMillis) {
+            if (nowMillis < computeProbeMillis(checkpoint)) {
                 return;
             }
             probeId++;
@@ -233,6 +242,17 @@ final class PeerSession implements HistoryStream.Target {
             return;
         }
         sendMessage(new ToReplica.Probe(probeId, log.getGlobalCheckpoint(), log.getRetentionFloor(), catchUpInTransit));
+    }
+
+    private long computeProbeMillis(long checkpoint) {
+        if (checkpoint < log.getMaxSeqNo()) {
+            return quietSinceMillis + Timeouts.GAP_PROBE_MILLIS;
+        }
+        if (!peer.isInSync() || health.isDisconnected()) {
+            return quietSinceMillis + Timeouts.LAZY_PERSIST_MILLIS; // An admission or a removal waits for the answer.
+        }
+        return Math.ceilDiv(quietSinceMillis + Timeouts.QUIET_MILLIS, Timeouts.PROBE_INTERVAL_MILLIS)
+                * Timeouts.PROBE_INTERVAL_MILLIS;
     }
 
     /** Returns whether the copy is known to have persisted everything, so that there is nothing to send. */

@@ -41,7 +41,6 @@ public final class PrimaryRole implements Role {
     private final List<PendingBarrier> barriers = new ArrayList<>();
 
     private Stage stage = Stage.PERSISTING_TERM;
-    private long lastWriteMillis;
     private @Nullable String conflictNode;
 
     private enum Stage {
@@ -76,7 +75,6 @@ public final class PrimaryRole implements Role {
     }
 
     public void enqueueWrite(WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback) {
-        lastWriteMillis = copy.getNowMillis();
         writes.enqueueWrite(request, attempt, callback);
     }
 
@@ -161,9 +159,6 @@ public final class PrimaryRole implements Role {
         inSyncManager.sampleOwnDisk(promotionSeqNo);
 
         writes.failWritesDueBy(nowMillis, "no answer from all required copies within " + Timeouts.WRITE_MILLIS + " ms");
-        if (nowMillis - lastWriteMillis >= Timeouts.LAZY_PERSIST_MILLIS) {
-            log.persistState();
-        }
     }
 
     @Override
@@ -244,6 +239,7 @@ public final class PrimaryRole implements Role {
 
         ToReplica answer;
         if (reader != null && reader.isInSync() && group.isReconciled(reader)) {
+            requireNonNull(reader.session).onBarrierPassed();
             answer = new ToReplica.BarrierPassed(barrier.barrierId(), writes.getHighestAcknowledgedSeqNo());
         } else if ((reader != null && reader.isRequired())
                 || copy.getShard().isInSync(barrier.nodeName(), barrier.incarnation())) {

@@ -198,7 +198,6 @@ public final class ReplicaRole implements Role {
                     current.lastProbeId = probe.probeId();
                     log.setRetentionFloor(probe.retentionFloor());
                 }
-                log.persistState();
                 // Earlier acknowledgments may have been lost, so the next one repeats everything.
                 current.acknowledgedSlots = new RangeSet();
                 current.acknowledgedReconciled = false;
@@ -293,24 +292,19 @@ public final class ReplicaRole implements Role {
         });
         long persistedCheckpoint = log.getPersistedGlobalCheckpoint();
         boolean admissionDeferred = shouldDeferAdmission(current);
-        if (!newSlots.isEmpty()
+        boolean urgent = !newSlots.isEmpty()
                 || log.isReconciled() != current.acknowledgedReconciled
-                || admissionDeferred != current.admissionDeferred
-                || (persistedCheckpoint > current.acknowledgedPersistedCheckpoint && !log.hasPendingSync())) {
+                || admissionDeferred != current.admissionDeferred;
+        if (urgent || (persistedCheckpoint > current.acknowledgedPersistedCheckpoint && !log.hasPendingSync())) {
             newSlots.forEachRange(current.acknowledgedSlots::addRange);
             current.acknowledgedPersistedCheckpoint = persistedCheckpoint;
             current.acknowledgedReconciled = log.isReconciled();
             current.admissionDeferred = admissionDeferred;
             SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(copy.getNodeName());
-            sendToPrimary(
-                    current,
-                    new ToPrimary.Acknowledgment(
-                            newSlots,
-                            persistedCheckpoint,
-                            log.isReconciled(),
-                            admissionDeferred,
-                            getWindowBytes(),
-                            syncTimes));
+            ToPrimary acknowledgment = new ToPrimary.Acknowledgment(
+                    newSlots, persistedCheckpoint, log.isReconciled(), admissionDeferred, getWindowBytes(), syncTimes);
+            boolean lazy = !urgent && copy.isInSync();
+            copy.sendMessage(current.primaryNode, copy.getIncarnation(), current.id, acknowledgment, lazy);
         }
     }
 

@@ -42,6 +42,7 @@ public final class NodeProcess {
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private long reportedPosition;
     private long heartbeatPosition;
+    private long syncCount;
     private boolean syncScheduled;
     private boolean paused;
     private boolean failuresExpected;
@@ -103,6 +104,10 @@ public final class NodeProcess {
     void markStopping() {
         stopping = true;
         controlClient.getClient().announceShutdown();
+    }
+
+    public long getSyncCount() {
+        return syncCount;
     }
 
     public long getMetadataVersion() {
@@ -317,6 +322,7 @@ public final class NodeProcess {
             return;
         }
         syncScheduled = true;
+        syncCount++;
         long syncMillis = (long) node.getSyncMillis() + scheduler.getRandom().nextInt(3);
         scheduler.scheduleEvent(
                 syncMillis,

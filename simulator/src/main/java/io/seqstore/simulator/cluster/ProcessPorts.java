@@ -7,6 +7,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.Clock;
@@ -43,6 +44,7 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     private final NodeStorage storage;
     private final Map<ShardId, StoredCopy> storedCopies = new HashMap<>();
     private final Map<ShardId, CheckedStore> openStores = new HashMap<>();
+    private final Map<String, List<ShardMessage>> lazyMessagesByNode = new HashMap<>();
     private @Nullable List<NodeProcess.Step> nextStepHolder;
 
     ProcessPorts(SimulatedCluster cluster, SimulatedNode node, NodeProcess process, NodeStorage storage) {
@@ -146,6 +148,28 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
 
     @Override
     public void sendMessage(String nodeName, ShardMessage message) {
+        releaseLazyMessages(nodeName);
+        transmitMessage(nodeName, message);
+    }
+
+    @Override
+    public void sendMessageLazily(String nodeName, ShardMessage message) {
+        if (!cluster.getNetwork().isDelayingLazyMessages()) {
+            sendMessage(nodeName, message);
+            return;
+        }
+        lazyMessagesByNode.computeIfAbsent(nodeName, _ -> new ArrayList<>()).add(message);
+        scheduler.scheduleEvent(Timeouts.LAZY_SEND_MILLIS, () -> process.runOnHost(_ -> releaseLazyMessages(nodeName)));
+    }
+
+    private void releaseLazyMessages(String nodeName) {
+        List<ShardMessage> messages = lazyMessagesByNode.remove(nodeName);
+        if (messages != null) {
+            messages.forEach(message -> transmitMessage(nodeName, message));
+        }
+    }
+
+    private void transmitMessage(String nodeName, ShardMessage message) {
         SimulatedNode receiver = cluster.getNode(nodeName);
         var envelope = new SimulatedNetwork.Envelope(node.getName(), nodeName, message);
         cluster.getStageListener().onStage(envelope.getKind(), message.shardId(), node.getName(), nodeName);

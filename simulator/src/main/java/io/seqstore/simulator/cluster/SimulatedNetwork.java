@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
     private Predicate<Envelope> holdFilter = _ -> false;
     private @Nullable Link heldLink;
     private long shardMessageCount;
+    private boolean delayingLazyMessages;
 
     /**
      * A message takes 1 ms plus up to {@code jitterMillis}.
@@ -77,6 +78,15 @@ public final class SimulatedNetwork {
     public void setConditions(Conditions newConditions) {
         conditions = newConditions;
         slownessByKind.clear();
+    }
+
+    /** Sets whether a lazy message waits for the next other message on its link, or leaves at once as on a busy link. */
+    public void setDelayingLazyMessages(boolean delaying) {
+        delayingLazyMessages = delaying;
+    }
+
+    boolean isDelayingLazyMessages() {
+        return delayingLazyMessages;
     }
 
     /** Blocks one direction, until the returned action runs. */

@@ -1,0 +1,91 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The global checkpoint reaches a replica at once when a read waits, and is otherwise sent and persisted within 1 s. */
+class LazyCheckpointScenarioTest extends Scenario {
+    @BeforeEach
+    void delayLazyMessages() {
+        scheduler.runFor(2_000);
+        network.setDelayingLazyMessages(true);
+    }
+
+    @Test
+    void readOnAReplicaDoesNotWaitForALazyAnnouncement() {
+        indexDocument("a");
+        scheduler.runFor(5);
+        assertThat(getStatus(replicaA).globalCheckpoint()).isEqualTo(-1);
+
+        assertThat(measureMillis(() -> assertThat(readSeqNo(replicaA, "a")).isZero()))
+                .isLessThan(15);
+    }
+
+    @Test
+    void checkpointIsAnnouncedAtOnceToAReadThatSelectedAnUnstableVersion() {
+        network.holdMessages(envelope -> envelope.message().payload() instanceof ToPrimary.Acknowledgment);
+        startWrite(WriteAction.INDEX, "a");
+        var read = sendGet(replicaA, "a");
+        scheduler.runFor(15);
+        assertThat(read.isDone()).isFalse();
+
+        network.stopHolding();
+        network.deliverHeldMessages();
+        assertThat(measureMillis(() -> assertThat(awaitResult(read)).isPresent()))
+                .isLessThan(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 350})
+    void checkpointIsPersistedWithinOneSecondEvenIfItsAnnouncementIsLost(int phaseMillis) {
+        scheduler.runFor(phaseMillis);
+        network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.Checkpoint);
+        indexDocument("a");
+        scheduler.runFor(1_000);
+
+        network.holdMessages(_ -> true);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        cluster.runUntil(
+                "the copies are open", () -> cluster.getNodes().stream().allMatch(node -> getStatus(node) != null));
+        assertThat(cluster.getNodes()).allMatch(node -> getStatus(node).globalCheckpoint() == 0);
+    }
+
+    @Test
+    void checkpointsOfRegularWritesNeedNoFsyncOfTheirOwn() {
+        long initialSyncCount = countSyncs();
+        int writeCount = 20;
+        for (int index = 0; index < writeCount; index++) {
+            indexDocument("document-" + index);
+            scheduler.runFor(150);
+        }
+        assertThat(countSyncs() - initialSyncCount).isEqualTo(3L * writeCount);
+    }
+
+    @Test
+    void quietShardAnnouncesItsRetentionFloorThenSendsAndSyncsNothing() {
+        indexDocument("a");
+        scheduler.runFor(2_000);
+        assertThat(cluster.getNodes()).allMatch(node -> getStatus(node).retentionFloor() == 0);
+
+        long messageCount = network.getShardMessageCount();
+        long syncCount = countSyncs();
+        scheduler.runFor(60_000);
+        assertThat(network.getShardMessageCount()).isEqualTo(messageCount);
+        assertThat(countSyncs()).isEqualTo(syncCount);
+    }
+
+    private long countSyncs() {
+        return cluster.getNodes().stream()
+                .mapToLong(node -> node.getProcess().getSyncCount())
+                .sum();
+    }
+}

@@ -30,18 +30,12 @@ public record AliasFilters(Map<String, Set<String>> filtersByIndex) {
         }
     }
 
-    /** Returns a search body that matches only what both {@code body} and the filters match, with the same scores. */
+    /** Returns a search body that matches only what both {@code body} and the filters match, with the same scores and highlights. */
     public ObjectNode applyFilters(ObjectNode body, List<IndexMetadata> indices) {
         if (filtersByIndex.isEmpty()) {
             return body;
         }
-        for (JsonNode terms : body.findValues("terms")) {
-            if (terms.path("min_doc_count").isValueNode()
-                    && terms.path("min_doc_count").asInt(1) == 0) {
-                throw StoreException.ofIllegalArgument(
-                        "[terms] with min_doc_count=0 lists the values of all documents, so it does not support an alias with a [filter]");
-            }
-        }
+        refuseEmptyTermsBuckets(body);
         Map<Set<String>, List<String>> indexNamesByFilters = new LinkedHashMap<>();
         indices.forEach(index -> indexNamesByFilters
                 .computeIfAbsent(filtersByIndex.getOrDefault(index.name(), Set.of()), _ -> new ArrayList<>())
@@ -54,6 +48,9 @@ public record AliasFilters(Map<String, Set<String>> filtersByIndex) {
                 body.hasNonNull("query")
                         ? body.get("query")
                         : Json.MAPPER.createObjectNode().set("match_all", query.objectNode()));
+        if (body.get("highlight") instanceof ObjectNode highlight && !highlight.hasNonNull("highlight_query")) {
+            filtered.set("highlight", highlight.deepCopy().set("highlight_query", query.get("must")));
+        }
         ArrayNode alternatives = query.putObject("filter").putObject("bool").putArray("should");
         indexNamesByFilters.forEach((filters, indexNames) -> {
             ArrayNode conditions = alternatives.addObject().putObject("bool").putArray("filter");
@@ -64,6 +61,19 @@ public record AliasFilters(Map<String, Set<String>> filtersByIndex) {
             }
         });
         return filtered;
+    }
+
+    private static void refuseEmptyTermsBuckets(JsonNode parent) {
+        for (String key : List.of("aggs", "aggregations")) {
+            for (JsonNode aggregation : parent.path(key)) {
+                JsonNode minDocumentCount = aggregation.path("terms").path("min_doc_count");
+                if (minDocumentCount.asInt(1) == 0) {
+                    throw StoreException.ofIllegalArgument(
+                            "[terms] with min_doc_count=0 lists the values of all documents, so it does not support an alias with a [filter]");
+                }
+                refuseEmptyTermsBuckets(aggregation);
+            }
+        }
     }
 
     private static JsonNode parseFilter(String json) {

@@ -9,9 +9,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,24 +30,30 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
 
     /** As {@link #resolveIndices}, with the filters of the aliases through which they are reached. */
     public Catalog.ResolvedIndices resolveExpression(@Nullable String expression) {
-        Set<String> indexNames = new TreeSet<>();
-        Map<String, Set<String>> filtersByIndex = new HashMap<>();
+        Map<String, Map<String, IndexGroup.Member>> membersByIndexAndName = new TreeMap<>();
         visitNames(
                 expression,
-                name -> listMembers(name).forEach(member -> {
-                    boolean isNew = indexNames.add(member.indexName());
-                    if (member.filterJson() == null) {
-                        filtersByIndex.remove(member.indexName());
-                    } else if (isNew || filtersByIndex.containsKey(member.indexName())) {
-                        filtersByIndex
-                                .computeIfAbsent(member.indexName(), _ -> new TreeSet<>())
-                                .add(member.filterJson());
-                    }
-                }),
-                name -> listIndexNames(name).forEach(indexName -> {
-                    indexNames.remove(indexName);
-                    filtersByIndex.remove(indexName);
-                }));
+                name -> listMembers(name).forEach(member -> membersByIndexAndName
+                        .computeIfAbsent(member.indexName(), _ -> new HashMap<>())
+                        .put(name, member)),
+                name -> listMembers(name).forEach(member -> membersByIndexAndName.computeIfPresent(
+                        member.indexName(),
+                        (_, members) -> {
+                            // An alias with a filter is not the whole index, so the other names still select it.
+                            members.remove(name);
+                            return member.filterJson() == null || members.isEmpty() ? null : members;
+                        })));
+        Set<String> indexNames = membersByIndexAndName.keySet();
+        Map<String, Set<String>> filtersByIndex = new HashMap<>();
+        membersByIndexAndName.forEach((indexName, members) -> {
+            if (members.values().stream().allMatch(member -> member.filterJson() != null)) {
+                filtersByIndex.put(
+                        indexName,
+                        members.values().stream()
+                                .map(IndexGroup.Member::filterJson)
+                                .collect(Collectors.toCollection(TreeSet::new)));
+            }
+        });
         if (indexNames.isEmpty() && !options.allowNoIndices()) {
             throw StoreException.ofIndexNotFound(String.valueOf(expression));
         }
@@ -80,8 +88,8 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         checkAuthorization(isAllowed, indexName, indexName);
     }
 
-    /** The error names only {@code requestedName}, because the caller must not learn the index behind an alias. */
-    static void checkAuthorization(Predicate<String> isAllowed, String indexName, String requestedName) {
+    /** The error names only {@code requestedName}, because the caller must not learn the index behind an alias or an id. */
+    public static void checkAuthorization(Predicate<String> isAllowed, String indexName, String requestedName) {
         if (!isAllowed.test(IndexNames.getResourceName(IndexNames.resolveDateMath(indexName)))) {
             throw new StoreException(
                     403, "security_exception", "action is unauthorized on index [" + requestedName + "]");

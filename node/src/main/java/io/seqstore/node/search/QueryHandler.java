@@ -89,7 +89,7 @@ final class QueryHandler {
         try (QueryContext queryContext =
                 new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
             shard.view()
-                    .runGuarded(() -> new HitRenderer(source.fetchOptions(), source.query(), queryContext)
+                    .runGuarded(() -> new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext)
                             .renderHits(hits, shard::loadDocuments, consumer));
         } catch (CorruptDataException e) {
             throw e.toUnavailableCopy();

@@ -66,7 +66,7 @@ record ScrollEndpoints(SearchService service, Scrolls scrolls) {
             IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name), "*");
         } else {
             scrolls.listIndexNames(scrollId)
-                    .forEach(name -> IndexResolver.checkAuthorization(request::isIndexAllowed, name));
+                    .forEach(name -> IndexResolver.checkAuthorization(request::isIndexAllowed, name, "_scroll"));
         }
     }
 }

@@ -151,7 +151,7 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
     List<IndexMetadata> authorizePointInTime(PointInTime pointInTime) {
         List<IndexMetadata> indices =
                 pointInTime.resolveIndices(catalog.getMetadataAccess().getMetadata());
-        indices.forEach(index -> IndexResolver.checkAuthorization(request::isIndexAllowed, index.name()));
+        indices.forEach(index -> IndexResolver.checkAuthorization(request::isIndexAllowed, index.name(), "_pit"));
         return indices;
     }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SearchSource(
         QueryDefinition query,
+        QueryDefinition highlightQuery,
         int from,
         int size,
         HitOrder order,
@@ -49,8 +50,11 @@ public record SearchSource(
             order = order.withCollapseField(field);
             fetchOptions = fetchOptions.withDocValueField(field);
         }
+        QueryDefinition query = queryParser.parseQuery(fields.getNode("query"));
+        JsonNode highlightQuery = body.path("highlight").get("highlight_query");
         SearchSource source = new SearchSource(
-                queryParser.parseQuery(fields.getNode("query")),
+                query,
+                highlightQuery == null || highlightQuery.isNull() ? query : queryParser.parseQuery(highlightQuery),
                 fields.getInt("from", 0, 0),
                 fields.getInt("size", 10, 0),
                 order,

@@ -30,6 +30,7 @@ public record HighlightOptions(
             return result;
         }
         JsonFields fields = new JsonFields("highlight", definition);
+        fields.ignoreKeys("highlight_query"); // SearchSource parses it.
         List<JsonNode> groups = JsonFields.toElements(fields.getNode("fields"));
         HighlightOptions shared = DEFAULTS.withOverrides("", fields);
         for (JsonNode group : groups) {

@@ -29,6 +29,8 @@ class FilteredAliasIT extends SharedCluster {
                 "GET /read-red/_source/2",
                 "GET /read-red/_operations",
                 "POST /read-red/_pit?keep_alive=1m",
+                "POST /read-red/_search {'aggs':{'terms':{'terms':{'field':'owner','min_doc_count':0}}}}",
+                "POST /read-red/_search {'aggs':{'terms':{'missing':{'field':'x'},'aggregations':{'owners':{'terms':{'field':'owner','min_doc_count':'0'}}}}}}",
                 "POST /read-red/_search {'aggs':{'owners':{'terms':{'field':'owner','min_doc_count':0}}}}")) {
             second.checkError(request, 400, "[filter]");
         }
@@ -36,6 +38,10 @@ class FilteredAliasIT extends SharedCluster {
                 "POST /read-red/_mget {'ids':['2']}",
                 200,
                 "{'docs':[{'error':{'type':'illegal_argument_exception'}}]}");
+        second.checkResponse("POST /read-red/_terms_enum {'field':'owner'}", 200, "{'terms':['ann']}");
+        second.checkText(
+                "POST /read-red/_search?filter_path=hits.hits.highlight {'query':{'term':{'owner':'ann'}},'highlight':{'fields':{'*':{}}}}",
+                "{'hits':{'hits':[{'highlight':{'owner':['<em>ann</em>']}}]}}");
         second.sendRequest("GET /read-red/_field_caps?fields=*");
 
         second.checkResponse("POST /read-red/_delete_by_query {'query':{'match_all':{}}}", 200, "{'deleted':1}");
@@ -52,6 +58,10 @@ class FilteredAliasIT extends SharedCluster {
         assertThat(second.countDocuments("combined-red,unfiltered")).isEqualTo(2);
         assertThat(second.countDocuments("combined-red,combined")).isEqualTo(3);
         assertThat(second.countDocuments("combined,combined-red")).isEqualTo(3);
+        assertThat(second.countDocuments("combined-*,-combined-red")).isEqualTo(1);
+        assertThat(second.countDocuments("combined-*,-combined-red,-combined-blue")).isZero();
+        assertThat(second.countDocuments("combined*,-combined-red")).isEqualTo(3);
+        assertThat(second.countDocuments("combined-*,-combined")).isZero();
     }
 
     @Test

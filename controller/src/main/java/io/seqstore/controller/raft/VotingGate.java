@@ -72,6 +72,7 @@ final class VotingGate {
                 && !selectOthers(settings.initialVoters().stream()).stream()
                         .allMatch(voter -> knownNames.contains(voter.name()));
         if (timedOut
+                || isConfirmedNonVoter(reference)
                 || (!peersMissing
                         && hasEnoughReports(ownStatus, reference.committedVoters())
                         && hasEnoughReports(ownStatus, reference.latestVoters()))) {
@@ -103,6 +104,20 @@ final class VotingGate {
 
     boolean acceptsLog(EntryId lastEntry) {
         return open && lastEntry.compareTo(minimumEntry) >= 0;
+    }
+
+    /**
+     * Returns whether a leader that a majority still follows does not count this member as a voter. No promise of this
+     * member matters then, so it can replace a voter that is lost.
+     */
+    private boolean isConfirmedNonVoter(MemberStatus reference) {
+        return reference.leader()
+                && Stream.of(reference.committedVoters(), reference.latestVoters())
+                        .allMatch(voters -> selectOthers(voters.stream()).size() == voters.size()
+                                && findReports(voters.stream()).stream()
+                                                .filter(status -> status.isCurrent() && status.term() == reference.term())
+                                                .count()
+                                        > voters.size() / 2);
     }
 
     private boolean hasEnoughReports(MemberStatus ownStatus, List<NodeAddress> voters) {

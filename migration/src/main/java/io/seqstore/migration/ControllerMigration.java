@@ -66,9 +66,17 @@ public final class ControllerMigration {
     }
 
     void migrateDirectory(List<NodeAddress> configuredVoters) throws IOException {
-        if (!disk.exists(oldDirectory)) {
-            return;
+        try {
+            if (disk.exists(oldDirectory)) {
+                convertDirectory(configuredVoters);
+            }
+        } catch (IOException e) {
+            throw new IOException(
+                    "cannot convert [" + oldDirectory + "] of release 0.1.0, which the next start repeats: " + e, e);
         }
+    }
+
+    private void convertDirectory(List<NodeAddress> configuredVoters) throws IOException {
         if (!target.hasLog()) {
             RatisDirectory source = RatisDirectory.read(disk, oldDirectory);
             source.getDefects().forEach(defect -> LOG.warn("in [{}], {}", oldDirectory, defect));

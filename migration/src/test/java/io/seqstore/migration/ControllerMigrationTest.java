@@ -154,6 +154,7 @@ class ControllerMigrationTest {
                         .migrateDirectory(List.of());
                 interrupted = false;
             } catch (IOException e) {
+                assertThat(e).hasMessageContainingAll(data.resolve("controller").toString(), "injected failure");
                 ControllerMigration.create("node-2", data, attempt).migrateDirectory(List.of());
             }
             assertThat(data.resolve("raft/log")).hasBinaryContent(expectedLog);

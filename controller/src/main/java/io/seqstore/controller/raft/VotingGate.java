@@ -115,7 +115,8 @@ final class VotingGate {
                 && Stream.of(reference.committedVoters(), reference.latestVoters())
                         .allMatch(voters -> selectOthers(voters.stream()).size() == voters.size()
                                 && findReports(voters.stream()).stream()
-                                                .filter(status -> status.isCurrent() && status.term() == reference.term())
+                                                .filter(status ->
+                                                        status.isCurrent() && status.term() == reference.term())
                                                 .count()
                                         > voters.size() / 2);
     }

@@ -17,7 +17,9 @@ class RaftRestartTest {
         group.commitEntry(8);
         group.startMember("d");
         group.runFor(500);
-        List<NodeAddress> voters = Stream.of("b", "c", "d").map(name -> group.getMachine(name).address).toList();
+        List<NodeAddress> voters = Stream.of("b", "c", "d")
+                .map(name -> group.getMachine(name).address)
+                .toList();
         group.join(group.waitForLeader().raft.setVoters(voters));
         group.waitUntil(() -> group.isCurrent("d"));
         group.killMember("b", true);

@@ -33,12 +33,12 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         Map<String, Map<String, IndexGroup.Member>> membersByIndexAndName = new TreeMap<>();
         visitNames(
                 expression,
-                name -> listMembers(name).forEach(member -> membersByIndexAndName
-                        .computeIfAbsent(member.indexName(), _ -> new HashMap<>())
-                        .put(name, member)),
-                name -> listMembers(name).forEach(member -> membersByIndexAndName.computeIfPresent(
-                        member.indexName(),
-                        (_, members) -> {
+                name -> listMembers(name)
+                        .forEach(member -> membersByIndexAndName
+                                .computeIfAbsent(member.indexName(), _ -> new HashMap<>())
+                                .put(name, member)),
+                name -> listMembers(name)
+                        .forEach(member -> membersByIndexAndName.computeIfPresent(member.indexName(), (_, members) -> {
                             // An alias with a filter is not the whole index, so the other names still select it.
                             members.remove(name);
                             return member.filterJson() == null || members.isEmpty() ? null : members;

@@ -86,7 +86,9 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
         for (IndexMetadata index : searchRequest.indices()) {
             // The counts in the response reveal what the documents contain.
             IndexResolver.checkAuthorization(
-                    name -> request.getAuthorizer().isAllowed(Privilege.READ, name), index.name(), String.valueOf(request.getParameter("index")));
+                    name -> request.getAuthorizer().isAllowed(Privilege.READ, name),
+                    index.name(),
+                    String.valueOf(request.getParameter("index")));
         }
         deletion.deleteMatches(searchRequest);
         if (refreshes) {

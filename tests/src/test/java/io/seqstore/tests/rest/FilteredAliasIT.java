@@ -59,7 +59,8 @@ class FilteredAliasIT extends SharedCluster {
         assertThat(second.countDocuments("combined-red,combined")).isEqualTo(3);
         assertThat(second.countDocuments("combined,combined-red")).isEqualTo(3);
         assertThat(second.countDocuments("combined-*,-combined-red")).isEqualTo(1);
-        assertThat(second.countDocuments("combined-*,-combined-red,-combined-blue")).isZero();
+        assertThat(second.countDocuments("combined-*,-combined-red,-combined-blue"))
+                .isZero();
         assertThat(second.countDocuments("combined*,-combined-red")).isEqualTo(3);
         assertThat(second.countDocuments("combined-*,-combined")).isZero();
     }

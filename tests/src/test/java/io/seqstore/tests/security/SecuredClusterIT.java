@@ -181,8 +181,14 @@ class SecuredClusterIT {
     void namesNoIndexBehindAnAliasOfAnotherTenant() {
         JsonClient tenant = createIndexKey("logs-*", "all");
         // The id of a point in time holds index ids, which a client can guess.
-        String pointInTimeId = admin.post("/logs-alias/_pit?keep_alive=1m").requireSuccess().required("id").asText();
-        String scrollId = admin.get("/logs-alias/_search?scroll=1m").requireSuccess().required("_scroll_id").asText();
+        String pointInTimeId = admin.post("/logs-alias/_pit?keep_alive=1m")
+                .requireSuccess()
+                .required("id")
+                .asText();
+        String scrollId = admin.get("/logs-alias/_search?scroll=1m")
+                .requireSuccess()
+                .required("_scroll_id")
+                .asText();
         for (JsonResponse response : List.of(
                 tenant.post("/_search", Map.of("pit", Map.of("id", pointInTimeId))),
                 tenant.post("/_search/scroll", Map.of("scroll_id", scrollId)),

@@ -12,7 +12,18 @@ import org.apache.lucene.util.IntsRef;
 final class PostingsBlock {
     static final int MAX_DOCUMENTS = 128;
 
-    private static final int MAX_HEADER_BYTES = 23;
+    // The flags byte has the bit width of the gaps in its low bits.
+    static final int RUNS_FLAG = 0x40;
+    static final int REPEATS_FLAG = 0x80;
+
+    /** The width of the gap index that a block with {@link #RUNS_FLAG} stores with each non-zero gap. */
+    static final int GAP_INDEX_BITS = 7;
+
+    // A position code is a bit width, or one of these plus the only position or the byte count of the position set.
+    static final int CONSTANT_POSITION_CODE = 64;
+    static final int POSITION_SET_CODE = 128;
+
+    private static final int MAX_HEADER_BYTES = 32;
 
     int firstDocument;
     int lastDocument;
@@ -36,6 +47,12 @@ final class PostingsBlock {
     private int frequencyBits;
     private int positionBits;
     private int singlePosition;
+
+    /** The number of non-zero gaps if only those are stored, otherwise -1. */
+    private int storedGapCount;
+
+    /** If not 0, it has a bit for each position in the block, and the packed positions are ranks in it. */
+    private long positionSet;
 
     PostingsBlock(SegmentData segment, boolean text) {
         this.segment = segment;
@@ -72,12 +89,14 @@ final class PostingsBlock {
         documentCount = input.readByte();
         occurrenceCount = documentCount;
         lastDocument = firstDocument + input.readVarInt();
-        gapBits = input.readByte();
+        int flags = input.readByte();
+        gapBits = flags & (RUNS_FLAG - 1);
+        storedGapCount = (flags & RUNS_FLAG) == 0 ? -1 : input.readByte();
         singlePosition = 0;
         impact = termImpact;
         if (text) {
-            positionBits = input.readByte();
-            frequencyBits = input.readByte();
+            readPositionCode();
+            frequencyBits = (flags & REPEATS_FLAG) == 0 ? 0 : input.readByte();
             if (frequencyBits == 0) {
                 impact = PackedImpacts.packImpact(input.readByte());
             } else {
@@ -86,11 +105,31 @@ final class PostingsBlock {
             }
         }
         gapsOffset = input.offset;
-        frequenciesOffset = gapsOffset + getPackedBytes(documentCount - 1, gapBits);
+        frequenciesOffset =
+                gapsOffset + getPackedBytes(storedGapCount < 0 ? documentCount - 1 : storedGapCount, gapBits);
         positionsOffset = frequenciesOffset + getPackedBytes(documentCount, frequencyBits);
         input.offset = positionsOffset + getPackedBytes(occurrenceCount, positionBits);
         verifyUpTo(input.offset);
         return true;
+    }
+
+    private void readPositionCode() {
+        int code = input.readByte();
+        positionSet = 0;
+        if (code < CONSTANT_POSITION_CODE) {
+            positionBits = code;
+        } else if (code < POSITION_SET_CODE) {
+            positionBits = 0;
+            singlePosition = code - CONSTANT_POSITION_CODE;
+        } else {
+            positionSet = data.getLong(input.offset) & TermBytes.getByteMask(code - POSITION_SET_CODE);
+            input.offset += code - POSITION_SET_CODE;
+            positionBits = getRankBits(positionSet);
+        }
+    }
+
+    static int getRankBits(long positionSet) {
+        return SegmentInput.getBitWidth(Long.bitCount(positionSet) - 1L);
     }
 
     /** Moves to the first block that ends at or after {@code document}, and returns whether there is one. */
@@ -104,12 +143,25 @@ final class PostingsBlock {
     }
 
     void decodeDocuments(int[] documents) {
-        SegmentInput.unpackValues(data, gapsOffset, documentCount - 1, gapBits, documents);
+        if (storedGapCount < 0) {
+            SegmentInput.unpackValues(data, gapsOffset, documentCount - 1, gapBits, documents);
+        } else {
+            scatterGaps(documents);
+        }
         int document = firstDocument;
         for (int index = 0; index < documentCount; index++) {
             int gap = documents[index] + 1;
             documents[index] = document;
             document += gap;
+        }
+    }
+
+    private void scatterGaps(int[] gaps) {
+        Arrays.fill(gaps, 0, documentCount, 0);
+        long mask = SegmentInput.getMask(gapBits);
+        for (int index = 0; index < storedGapCount; index++) {
+            long indexedGap = readPacked(data, gapsOffset, index, gapBits) & mask;
+            gaps[(int) indexedGap & (MAX_DOCUMENTS - 1)] = (int) (indexedGap >>> GAP_INDEX_BITS);
         }
     }
 
@@ -119,9 +171,9 @@ final class PostingsBlock {
         unpacked = ArrayUtil.growNoCopy(unpacked, occurrenceCount + Byte.SIZE);
         int[] values = unpacked;
         if (occurrenceCount == documentCount) {
-            SegmentInput.unpackValues(data, positionsOffset, occurrenceCount, positionBits, values);
+            decodePositions(values);
             for (int index = 0; index < occurrenceCount; index++) {
-                occurrences[index] = Occurrences.packOccurrence(documents[index], singlePosition + values[index]);
+                occurrences[index] = Occurrences.packOccurrence(documents[index], values[index]);
             }
             return;
         }
@@ -133,12 +185,30 @@ final class PostingsBlock {
             firstOccurrence += values[index - 1] + 1;
             occurrences[firstOccurrence] = (long) documents[index] - documents[index - 1];
         }
-        SegmentInput.unpackValues(data, positionsOffset, occurrenceCount, positionBits, values);
+        decodePositions(values);
         int document = firstDocument;
         for (int index = 0; index < occurrenceCount; index++) {
             document += (int) occurrences[index];
             occurrences[index] = Occurrences.packOccurrence(document, values[index]);
         }
+    }
+
+    /** {@code positions} needs room for 7 more than the block's occurrences. */
+    private void decodePositions(int[] positions) {
+        if (positionBits == 0) {
+            Arrays.fill(positions, 0, occurrenceCount, singlePosition);
+            return;
+        }
+        SegmentInput.unpackValues(data, positionsOffset, occurrenceCount, positionBits, positions);
+        if (positionSet != 0) {
+            for (int index = 0; index < occurrenceCount; index++) {
+                positions[index] = selectPosition(positions[index]);
+            }
+        }
+    }
+
+    private int selectPosition(int rank) {
+        return Long.numberOfTrailingZeros(Long.expand(1L << rank, positionSet));
     }
 
     int getFrequency(int documentIndex) {
@@ -148,8 +218,8 @@ final class PostingsBlock {
     }
 
     int getPosition(int occurrenceIndex) {
-        return singlePosition
-                + ((int) readPacked(data, positionsOffset, occurrenceIndex, positionBits) & ((1 << positionBits) - 1));
+        int value = (int) readPacked(data, positionsOffset, occurrenceIndex, positionBits) & ((1 << positionBits) - 1);
+        return positionSet == 0 ? singlePosition + value : selectPosition(value);
     }
 
     /** Copies everything after the first varint of a packed block. */
@@ -171,6 +241,8 @@ final class PostingsBlock {
         occurrenceCount = 1;
         frequencyBits = 0;
         positionBits = 0;
+        positionSet = 0;
+        storedGapCount = 0;
         singlePosition = position;
         impact = PackedImpacts.packImpact(PackedImpacts.getNorm(termImpact, 0));
     }

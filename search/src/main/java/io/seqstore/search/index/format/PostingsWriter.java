@@ -3,9 +3,15 @@ package io.seqstore.search.index.format;
 import static io.seqstore.search.index.format.Occurrences.getDocument;
 import static io.seqstore.search.index.format.Occurrences.getPosition;
 import static io.seqstore.search.index.format.PackedImpacts.MAX_BYTE;
+import static io.seqstore.search.index.format.PostingsBlock.CONSTANT_POSITION_CODE;
+import static io.seqstore.search.index.format.PostingsBlock.GAP_INDEX_BITS;
 import static io.seqstore.search.index.format.PostingsBlock.MAX_DOCUMENTS;
+import static io.seqstore.search.index.format.PostingsBlock.POSITION_SET_CODE;
+import static io.seqstore.search.index.format.PostingsBlock.REPEATS_FLAG;
+import static io.seqstore.search.index.format.PostingsBlock.RUNS_FLAG;
 
 import java.io.IOException;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the postings blocks of one term at a time, and accumulates the term's statistics. */
@@ -21,6 +27,7 @@ final class PostingsWriter {
     private final long[] gaps = new long[MAX_DOCUMENTS];
     private final long[] repeatCounts = new long[MAX_DOCUMENTS];
     private final int[] documentEnds = new int[MAX_DOCUMENTS];
+    private long[] ranks = new long[MAX_DOCUMENTS];
     private byte @Nullable [] norms;
     private int lastDocument;
 
@@ -85,7 +92,9 @@ final class PostingsWriter {
         int previous = first;
         int gapCount = 0;
         int gapUnion = 0;
+        int nonZeroGapCount = 0;
         int positionUnion = getPosition(occurrences[start]);
+        long positionSet = 1L << positionUnion; // Valid only if positionUnion stays below 64.
         for (int index = start + 1; index < end; index++) {
             // A repeat in the same document has a gap of -1, and its entries are overwritten.
             int gap = getDocument(occurrences[index]) - previous - 1;
@@ -94,38 +103,95 @@ final class PostingsWriter {
             documentEnds[gapCount] = index;
             gapCount += 1 + repeatMask;
             gapUnion |= gap & ~repeatMask;
+            nonZeroGapCount += -gap >>> 31;
             positionUnion |= getPosition(occurrences[index]);
+            positionSet |= 1L << getPosition(occurrences[index]);
             previous = getDocument(occurrences[index]);
         }
         documentEnds[gapCount] = end;
-        int gapBits = SegmentInput.getBitWidth(gapUnion);
+        boolean hasRepeats = gapCount + 1 != end - start;
         output.buffer
                 .writeVarInt((first - lastDocument) << 1)
                 .writeByte(gapCount + 1)
-                .writeVarInt(previous - first)
-                .writeByte(gapBits);
-        int positionBits = SegmentInput.getBitWidth(positionUnion);
+                .writeVarInt(previous - first);
+        int gapBits = SegmentInput.getBitWidth(gapUnion);
+        int flags = hasRepeats ? REPEATS_FLAG : 0;
+        int storedGapCount = gapCount;
+        if (nonZeroGapCount * (gapBits + GAP_INDEX_BITS) + Byte.SIZE < gapCount * gapBits) {
+            removeZeroGaps(gapCount);
+            storedGapCount = nonZeroGapCount;
+            gapBits += GAP_INDEX_BITS;
+            output.buffer.writeByte(flags | RUNS_FLAG | gapBits).writeByte(storedGapCount);
+        } else {
+            output.buffer.writeByte(flags | gapBits);
+        }
+        int positionBits = 0;
         int frequencyBits = 0;
         if (norms != null) {
-            output.buffer.writeByte(positionBits);
-            frequencyBits = gapCount + 1 == end - start
-                    ? writeHeaderWithoutRepeats(norms, occurrences, start, end)
-                    : writeHeaderWithRepeats(norms, occurrences, start, gapCount + 1);
+            positionBits = writePositionCode(positionUnion, positionSet, end - start);
+            if (hasRepeats) {
+                frequencyBits = writeHeaderWithRepeats(norms, occurrences, start, gapCount + 1);
+            } else {
+                writeHeaderWithoutRepeats(norms, occurrences, start, end);
+            }
         }
-        output.writePacked(gaps, 0, gapCount, gapBits);
+        output.writePacked(gaps, 0, storedGapCount, gapBits);
         output.writePacked(repeatCounts, 0, gapCount + 1, frequencyBits);
-        output.writePacked(occurrences, start, end - start, positionBits);
+        if (positionBits > 0 && positionBits < SegmentInput.getBitWidth(positionUnion)) {
+            writePositionRanks(occurrences, start, end, positionSet, positionBits);
+        } else {
+            output.writePacked(occurrences, start, end - start, positionBits);
+        }
         recordBlock(previous, gapCount + 1, end - start);
     }
 
-    private int writeHeaderWithoutRepeats(byte[] documentNorms, long[] occurrences, int start, int end) {
+    /** Moves the non-zero gaps to the start of {@link #gaps}, each with its former index in the low bits. */
+    private void removeZeroGaps(int gapCount) {
+        int keptCount = 0;
+        for (int index = 0; index < gapCount; index++) {
+            long gap = gaps[index];
+            gaps[keptCount] = (gap << GAP_INDEX_BITS) | index;
+            keptCount += (int) (-gap >>> 63);
+        }
+    }
+
+    /** Returns the packed width. It is below the width of {@code positionUnion} if the positions are stored as ranks. */
+    private int writePositionCode(int positionUnion, long positionSet, int positionCount) {
+        int plainBits = SegmentInput.getBitWidth(positionUnion);
+        if (positionUnion < Long.SIZE) {
+            int rankBits = PostingsBlock.getRankBits(positionSet);
+            if (rankBits == 0) {
+                output.buffer.writeByte(CONSTANT_POSITION_CODE + positionUnion);
+                return 0;
+            }
+            int setBytes = Long.BYTES - Long.numberOfLeadingZeros(positionSet) / Byte.SIZE;
+            if ((long) positionCount * (plainBits - rankBits) > (long) setBytes * Byte.SIZE) {
+                output.buffer.writeByte(POSITION_SET_CODE + setBytes);
+                for (int index = 0; index < setBytes; index++) {
+                    output.buffer.writeByte((byte) (positionSet >>> (index * Byte.SIZE)));
+                }
+                return rankBits;
+            }
+        }
+        output.buffer.writeByte(plainBits);
+        return plainBits;
+    }
+
+    private void writePositionRanks(long[] occurrences, int start, int end, long positionSet, int rankBits) {
+        ranks = ArrayUtil.growNoCopy(ranks, end - start);
+        for (int index = start; index < end; index++) {
+            ranks[index - start] = Long.bitCount(positionSet & ((1L << getPosition(occurrences[index])) - 1));
+        }
+        output.writePacked(ranks, 0, end - start, rankBits);
+    }
+
+    private void writeHeaderWithoutRepeats(byte[] documentNorms, long[] occurrences, int start, int end) {
         int minimumNorm = MAX_BYTE;
         for (int index = start; index < end; index++) {
             minimumNorm = Math.min(minimumNorm, documentNorms[getDocument(occurrences[index])] & MAX_BYTE);
         }
-        output.buffer.writeByte(0).writeByte(minimumNorm);
+        output.buffer.writeByte(minimumNorm);
         impact = PackedImpacts.combineImpacts(impact, PackedImpacts.packImpact(minimumNorm));
-        return 0;
     }
 
     /** Also fills {@link #repeatCounts}, and returns their bit width. */

@@ -48,6 +48,18 @@ public final class TermBytes {
         }
     }
 
+    /** Returns the length of the common prefix of two ranges, up to {@code maxLength}. */
+    static int findCommonLength(byte[] left, int leftOffset, byte[] right, int rightOffset, int maxLength) {
+        int length = 0;
+        long difference;
+        do {
+            difference =
+                    LittleEndian.getLong(left, leftOffset + length) ^ LittleEndian.getLong(right, rightOffset + length);
+            length += Long.numberOfTrailingZeros(difference) >>> 3;
+        } while (difference == 0 && length < maxLength);
+        return Math.min(length, maxLength);
+    }
+
     /** Returns a key whose signed order is the order of the terms' first 8 bytes. */
     static long getSortKey(byte[] bytes, int offset, int length) {
         return Long.reverseBytes(loadWord(bytes, offset, length)) ^ Long.MIN_VALUE;

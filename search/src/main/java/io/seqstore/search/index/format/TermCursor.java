@@ -1,8 +1,15 @@
 package io.seqstore.search.index.format;
 
+import static io.seqstore.search.index.format.TermBlockEncoder.FRAGMENT_OFFSET_SHIFT;
 import static io.seqstore.search.index.format.TermBlockEncoder.HEX_FLAG;
+import static io.seqstore.search.index.format.TermBlockEncoder.HEX_LITERAL_FLAG;
+import static io.seqstore.search.index.format.TermBlockEncoder.LAST_REFERENCE_FLAG;
+import static io.seqstore.search.index.format.TermBlockEncoder.LITERAL_LENGTH_SHIFT;
+import static io.seqstore.search.index.format.TermBlockEncoder.MAX_FRAGMENT_LENGTH;
+import static io.seqstore.search.index.format.TermBlockEncoder.MAX_LITERAL_LENGTH;
 import static io.seqstore.search.index.format.TermBlockEncoder.MIN_HEX_LENGTH;
 import static io.seqstore.search.index.format.TermBlockEncoder.PREFIX_ESCAPE;
+import static io.seqstore.search.index.format.TermBlockEncoder.REFERENCES_CODE;
 import static io.seqstore.search.index.format.TermBlockEncoder.SUFFIX_ESCAPE;
 
 import io.seqstore.common.wire.LittleEndian;
@@ -34,6 +41,10 @@ public final class TermCursor extends BaseTermsEnum {
 
     /** False after a seek by term state, which leaves {@link #input} where it was. */
     private boolean positioned = true;
+
+    // The fragment dictionary of the current block. Its offset is -1 until a term needs it.
+    private int dictionaryNumber;
+    private int dictionaryOffset;
 
     public TermCursor(SegmentData segment, FieldEntry field) {
         this.segment = segment;
@@ -184,6 +195,8 @@ public final class TermCursor extends BaseTermsEnum {
         input.offset = blockOffset;
         entry.postingsOffset = blockOffset - input.readVarInt();
         entry.postingsLength = 0;
+        dictionaryNumber = input.readVarInt();
+        dictionaryOffset = -1;
     }
 
     private void readNextTerm() {
@@ -191,40 +204,75 @@ public final class TermCursor extends BaseTermsEnum {
             loadBlock((entry.ordinal + 1) / BLOCK_SIZE);
         }
         int lengths = input.readByte();
-        int prefixLength = lengths >>> 4 == PREFIX_ESCAPE ? input.readVarInt() : lengths >>> 4;
+        int prefixCode = lengths >>> 4;
+        term.length = prefixCode >= PREFIX_ESCAPE ? input.readVarInt() : prefixCode;
         int suffixCode = (lengths & SUFFIX_ESCAPE) == SUFFIX_ESCAPE ? input.readVarInt() : lengths & SUFFIX_ESCAPE;
         boolean hex = (lengths & HEX_FLAG) != 0;
         int suffixLength = hex ? suffixCode + MIN_HEX_LENGTH : suffixCode;
-        term.length = prefixLength + suffixLength;
-        if (term.bytes.length < term.length + COPY_BYTES) {
-            term.bytes = ArrayUtil.grow(term.bytes, term.length + COPY_BYTES);
-        }
-        if (hex) {
-            readHexSuffix(prefixLength, suffixLength);
-        } else {
-            readSuffix(prefixLength, suffixLength);
+        reserveBytes(suffixLength);
+        appendLiteral(suffixLength, hex);
+        if (prefixCode == REFERENCES_CODE) {
+            appendReferences();
         }
         entry.readNextEntry(input, text);
     }
 
-    private void readHexSuffix(int prefixLength, int suffixLength) {
-        int copied = 0;
+    private void appendReferences() {
+        if (dictionaryOffset < 0) {
+            int tableOffset = indexOffset
+                    + Math.ceilDiv(termCount, BLOCK_SIZE) * INDEX_ENTRY_BYTES
+                    + dictionaryNumber * Integer.BYTES;
+            segment.verifyRange(tableOffset, Integer.BYTES);
+            dictionaryOffset = data.getInt(tableOffset);
+        }
+        int reference;
         do {
-            LittleEndian.putLong(
-                    term.bytes, prefixLength + copied, HexDigits.unpackDigits(data.getLong(input.offset + copied / 2)));
-            copied += Long.BYTES;
-        } while (copied < suffixLength);
-        input.offset += (suffixLength + 1) >>> 1;
+            reference = input.readInt();
+            int fragmentLength = reference & MAX_FRAGMENT_LENGTH;
+            int fragmentOffset =
+                    dictionaryOffset + ((reference >>> FRAGMENT_OFFSET_SHIFT) & (FragmentDictionary.CAPACITY - 1));
+            reserveBytes(MAX_FRAGMENT_LENGTH + MAX_LITERAL_LENGTH);
+            segment.verifyRange(fragmentOffset, fragmentLength);
+            appendBytes(fragmentOffset, fragmentLength);
+            appendLiteral(
+                    (reference >>> LITERAL_LENGTH_SHIFT) & MAX_LITERAL_LENGTH, (reference & HEX_LITERAL_FLAG) != 0);
+        } while ((reference & LAST_REFERENCE_FLAG) == 0);
     }
 
-    private void readSuffix(int prefixLength, int suffixLength) {
+    private void reserveBytes(int length) {
+        if (term.bytes.length < term.length + length + COPY_BYTES) {
+            term.bytes = ArrayUtil.grow(term.bytes, term.length + length + COPY_BYTES);
+        }
+    }
+
+    private void appendLiteral(int length, boolean hex) {
+        if (hex) {
+            appendHexDigits(length);
+        } else {
+            appendBytes(input.offset, length);
+            input.offset += length;
+        }
+    }
+
+    private void appendHexDigits(int length) {
         int copied = 0;
         do {
-            LittleEndian.putLong(term.bytes, prefixLength + copied, data.getLong(input.offset + copied));
             LittleEndian.putLong(
-                    term.bytes, prefixLength + copied + Long.BYTES, data.getLong(input.offset + copied + Long.BYTES));
+                    term.bytes, term.length + copied, HexDigits.unpackDigits(data.getLong(input.offset + copied / 2)));
+            copied += Long.BYTES;
+        } while (copied < length);
+        input.offset += (length + 1) >>> 1;
+        term.length += length;
+    }
+
+    private void appendBytes(int offset, int length) {
+        int copied = 0;
+        do {
+            LittleEndian.putLong(term.bytes, term.length + copied, data.getLong(offset + copied));
+            LittleEndian.putLong(
+                    term.bytes, term.length + copied + Long.BYTES, data.getLong(offset + copied + Long.BYTES));
             copied += COPY_BYTES;
-        } while (copied < suffixLength);
-        input.offset += suffixLength;
+        } while (copied < length);
+        term.length += length;
     }
 }

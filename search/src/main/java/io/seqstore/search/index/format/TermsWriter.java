@@ -11,7 +11,9 @@ public final class TermsWriter {
 
     private final SegmentOutput output;
     private final boolean text;
-    private final TermBlockEncoder block = new TermBlockEncoder();
+    private final FragmentDictionary dictionary = new FragmentDictionary();
+    private final TermBlockEncoder block = new TermBlockEncoder(dictionary);
+    private final WireWriter dictionaryOffsets = new WireWriter();
     private final WireWriter blockIndex = new WireWriter();
 
     private int termCount;
@@ -64,8 +66,12 @@ public final class TermsWriter {
         if (block.getLength() > 0) {
             writeBlock();
         }
+        if (!dictionary.isEmpty()) {
+            writeDictionary();
+        }
         int indexOffset = output.getOffset();
         output.buffer.writeRawBytes(blockIndex.getBuffer(), 0, blockIndex.getLength());
+        output.buffer.writeRawBytes(dictionaryOffsets.getBuffer(), 0, dictionaryOffsets.getLength());
         return new FieldEntry.Terms(indexOffset, termCount, documentCount, postingCount, occurrenceCount);
     }
 
@@ -84,10 +90,20 @@ public final class TermsWriter {
         postings.startTerm();
     }
 
+    private void writeDictionary() {
+        dictionaryOffsets.writeInt(output.getOffset());
+        dictionary.moveTo(output.buffer);
+    }
+
     private void writeBlock() throws IOException {
-        blockIndex.writeInt(output.getOffset()).writeInt(block.getLength());
-        output.buffer.writeVarInt(output.getOffset() - blockPostingsOffset);
+        int blockOffset = output.getOffset();
+        output.buffer.writeVarInt(blockOffset - blockPostingsOffset);
+        output.buffer.writeVarInt(dictionaryOffsets.getLength() / Integer.BYTES);
         block.moveTo(output.buffer);
+        blockIndex.writeInt(blockOffset).writeInt(output.getOffset() - blockOffset);
+        if (dictionary.isFull()) {
+            writeDictionary();
+        }
         output.flushIfFull();
         blockPostingsOffset = output.getOffset();
         termPostingsOffset = blockPostingsOffset;

@@ -12,24 +12,34 @@
  * the document of each value, and is omitted if every document has exactly one.
  *
  * <pre>
- * column     = packed((value - minimum) >>> shift)* header*          one of each per 1,024 values
- * header     = minimum:i64 maximum:i64 dataOffset:i32 bitWidth:u8 shift:u8
+ * column     = values* header*                                       one of each per 1,024 values
+ * header     = minimum:i64 maximum:i64 dataOffset:i32 bitWidth:u8 linear:1 runs:1 shift:6
+ * values     = packed(delta)                                         delta = (value - minimum) >>> shift
+ *            | (runStarts:i64 earlierRunStartCount:u16)* packed(delta of each run)       one pair per 64 values
+ *            | slope:i64 intercept:i64 packed(delta - intercept - slope * index / 1024)
  *
- * terms      = (postings* termBlock)* (firstEightBytes:i64 termBlockOffset:i32 termBlockLength:i32)*
- * termBlock  = postingsLength:varint entry{1..32}
- * entry      = prefixLength:4 hex:1 suffixLength:3 varint(each length that did not fit)* suffix
+ * terms      = (postings* termBlock dictionary?)* (firstEightBytes:i64 termBlockOffset:i32 termBlockLength:i32)*
+ *              dictionaryOffset:i32*
+ * termBlock  = postingsLength:varint dictionaryNumber:varint entry{1..32}
+ * entry      = prefixLength:4 hex:1 suffixLength:3 varint(each length that did not fit)* suffix reference*
  *              ( varint(document * 2 + 1) [position]                  the term's only occurrence
  *              | varint(documentCount * 2) postingsLength [repeatCount [impact:i32 if documentCount > 128]] )
+ * reference  = last:1 hex:1 literalLength:5 fragmentOffset:18 fragmentLength:7 literal
  *
  * postings   = block*
  * block      = varint(gap * 2 + 1) [position]                         one occurrence
- *            | varint(gap * 2) documentCount:u8 varint(last - first) gapBits:u8
- *              [positionBits:u8 frequencyBits:u8 (minimumNorm:u8 | repeatCount impact:i32)]
+ *            | varint(gap * 2) documentCount:u8 varint(last - first) repeats:1 runs:1 gapBits:6 storedGapCount:u8?
+ *              [positionCode:u8 positionSet? (minimumNorm:u8 | frequencyBits:u8 repeatCount impact:i32)]
  *              packed(gap - 1) [packed(frequency - 1) packed(position)]
  * </pre>
  *
  * <p>A suffix of at least four hexadecimal digits is stored as two digits per byte, with its length less four.
- * Brackets in entries and blocks mark parts that only text has. Apart from its first varint, a postings block does
- * not depend on document numbers, so a merge copies it.
+ * The prefix lengths 14 and 15 stand for a varint, and 15 also announces references. Each reference appends a fragment of
+ * the next dictionary in the file, which is up to 256 KiB of uncompressed sample terms, and then a literal.
+ *
+ * <p>Brackets in entries and blocks mark parts that only text has. A block with the runs flag stores only the gaps above
+ * 1, each as {@code (gap - 1) * 128 + index}. A position code is the bit width of the positions, or 64 plus the block's only
+ * position, or 128 plus the byte count of a bit set of its positions, in which case each position is stored as its rank in
+ * that set. Apart from its first varint, a postings block does not depend on document numbers, so a merge copies it.
  */
 package io.seqstore.search.index.format;

@@ -1,5 +1,6 @@
 package io.seqstore.simulator.cluster;
 
+import io.seqstore.controller.port.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.metadata.NodeMetadata;
@@ -54,7 +55,7 @@ public final class ControllerMachine {
     private long clockOffsetMillis;
     private UnaryOperator<byte[]> entryDecoder = UnaryOperator.identity();
 
-    private record RunningProcess(SimulatedPorts ports, ControllerCore core) {}
+    private record RunningProcess(SimulatedPorts ports, ControllerCore core, EventLoop raftLoop) {}
 
     ControllerMachine(SimulatedCluster cluster, ControllerSpec spec, String name) {
         this.cluster = cluster;
@@ -98,7 +99,7 @@ public final class ControllerMachine {
                 spec.createOptions(BUILDS.get(build)),
                 ports,
                 stateMachine -> new MicroRaftMember(settings, raftPorts, new CheckedStateMachine(stateMachine)));
-        RunningProcess started = new RunningProcess(ports, core);
+        RunningProcess started = new RunningProcess(ports, core, raftPorts.eventLoop());
         process = started;
         try {
             disk.createDirectories(ports.getDataDirectory());
@@ -159,6 +160,12 @@ public final class ControllerMachine {
 
     public void stallRandomThread(long durationMillis) {
         requireNonNull(process).ports.stallRandomLoop(durationMillis);
+    }
+
+    /** The controller's other threads continue in the term that they last heard of. */
+    public void stallRaftThread(long durationMillis) {
+        RunningProcess running = requireNonNull(process);
+        running.ports.stallLoop(running.raftLoop, durationMillis);
     }
 
     public void saveDiskImage() {

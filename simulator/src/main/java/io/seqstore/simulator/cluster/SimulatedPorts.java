@@ -102,7 +102,11 @@ final class SimulatedPorts implements ControllerPorts, Network {
 
     /** Delays one thread, while the others of the process continue. */
     void stallRandomLoop(long durationMillis) {
-        SimulatedLoop loop = scheduler.drawElement(loops);
+        stallLoop(scheduler.drawElement(loops), durationMillis);
+    }
+
+    void stallLoop(EventLoop target, long durationMillis) {
+        var loop = (SimulatedLoop) target;
         loop.stallEndMillis = scheduler.getNowMillis() + durationMillis;
         loop.schedule(durationMillis, () -> {});
     }

@@ -83,6 +83,26 @@ class ControllerScenarioTest extends Scenario {
         assertThat(indexDocument("a").getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
     }
 
+    /** Each controller's node reads the metadata periodically, and each result is checked against the committed version. */
+    @Test
+    void deposedLeaderConfirmsNoMetadata() {
+        ControllerGroup group = (ControllerGroup) controller;
+        ControllerMachine deposed = group.findLeader();
+        deposed.stallRaftThread(20_000);
+        for (ControllerMachine peer : group.beginFaults()) {
+            if (!peer.equals(deposed)) {
+                network.blockLink(peer.getName(), deposed.getName());
+                network.blockLink(deposed.getName(), peer.getName());
+            }
+        }
+        scheduler.runFor(3_000);
+
+        requestHandoff(replicaA);
+        scheduler.runFor(10_000);
+
+        assertThat(getShard().primaryNode()).isEqualTo(replicaA.getName());
+    }
+
     private void requestHandoff(SimulatedNode successor) {
         controller.submitCommand(new Command.MovePrimary(shardId, successor.getName()));
         scheduler.runFor(3_000);

@@ -15,3 +15,6 @@ The first two were rejected by reasoning, not measured. Each bin keeps its lowes
 The weak case is a narrow cluster beside more than 1,000 values spread over many orders of magnitude: the cluster shares few bins. The error in value stays within one bin.
 
 The t-digest dependency is gone; its last commit is 8bc1a31.
+
+One of 20 new seeds (7019) then failed the comparison with OpenSearch: its median of 2,000 uniform ids was 1,013, ours 991, with a tolerance of 20. The oracle was
+an estimate. The test now computes the exact percentiles from the values that OpenSearch returns, with a tolerance of 0.000001.

@@ -301,17 +301,33 @@ class OpenSearchDifferentialIT {
                 .containsExactly(listValues.apply(expected), within(tolerance));
     }
 
-    /** Both systems interpolate, in different ways. {@code uid} is uniform, so a difference in value is one in rank. */
+    /** The oracle is OpenSearch's list of matching values, since its own estimate can be off by over 1%. */
     @Test
-    void computesPercentilesWithinOnePercent() {
+    void computesExactPercentilesOfFewValues() {
         RandomQueries queries = new RandomQueries(new RandomValues(SEED), false);
         for (int comparedCount = 0; comparedCount < REQUEST_COUNT / 20; ) {
-            String body = "{\"size\":0,\"aggs\":{\"result\":{\"percentiles\":{\"field\":\"uid\"}}},\"query\":"
-                    + queries.createQuery(1) + "}";
-            JsonNode expected =
-                    openSearch.getClient().post("/explicit/_search", body).requireSuccess();
-            if (expected.at("/hits/total/value").asInt() >= ID_COUNT / 4) {
-                assertClosePercentiles("explicit", body, ID_COUNT / 100.0);
+            String query = queries.createQuery(1);
+            double[] values = openSearch
+                    .getClient()
+                    .post("/explicit/_search?sort=uid&_source=false&size=" + ID_COUNT, "{\"query\":" + query + "}")
+                    .requireSuccess()
+                    .findValues("sort")
+                    .stream()
+                    .mapToDouble(sortValues -> sortValues.get(0).asDouble())
+                    .toArray();
+            if (values.length >= ID_COUNT / 4) {
+                String body =
+                        "{\"size\":0,\"aggs\":{\"result\":{\"percentiles\":{\"field\":\"uid\"}}},\"query\":" + query + "}";
+                JsonNode actual = cluster.getClient().post("/explicit/_search", body).requireSuccess();
+                assertThat(actual.at("/aggregations/result/values").properties())
+                        .as(body)
+                        .hasSize(7)
+                        .allSatisfy(percentile -> {
+                            double rank = Double.parseDouble(percentile.getKey()) / 100 * (values.length - 1);
+                            double lower = values[(int) rank];
+                            double expected = lower + (rank % 1) * (values[(int) Math.ceil(rank)] - lower);
+                            assertThat(percentile.getValue().asDouble()).isCloseTo(expected, within(1e-6));
+                        });
                 comparedCount++;
             }
         }

@@ -81,3 +81,31 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [271 Variance and margin of gets](271-get-variance.md) | Get throughput varies with the host's CPU contention, and four barriers in flight, rendering on two HTTP threads and yielding while polling raise it, at 10% more CPU per single PUT. |
 | [280 The third promise list](280-third-promise-list.md) | The document promises were covered, but no recorded client changed the catalog and random faults hit one data node at a time; closing those gaps found the bugs in [281](281-third-promise-check.md). |
 | [281 What the third promise check found](281-third-promise-check.md) | It found two losses of data, two wrong answers, one wrong status and two outages, all in the catalog, the controllers or the REST layer and all now fixed. |
+| [300 The metadata log holds decisions](300-decisions-in-the-log.md) | The log holds resulting records with a checksum of the result; followers warm up the planner. |
+| [301 The whole controller in the simulator](301-controller-in-the-simulator.md) | The controller on ports, an ideal log or Raft; what the old model hid; the module grew. |
+| [302 Read levels for metadata](302-stale-metadata.md) | Why three read levels and the deletion fence stay (an argument; nothing built). |
+| [310 MicroRaft instead of Ratis](310-raft-library.md) | MicroRaft 0.9 on our own disk and ports replaces Ratis; failover no slower, adapter longer. |
+| [311 One file for the Raft log](311-raft-log-file.md) | One append-only file with Base64 frames holds term, vote, snapshot and entries. |
+| [312 Rejoining with a replaced disk](312-rejoining-voters.md) | A controller that may have lost data waits for every other voter; random faults found five gaps in the earlier rule. |
+| [320 Evidence instead of a timer](320-evidence-instead-of-a-timer.md) | A restarted copy is promoted alone only with its final log position; otherwise all candidates are merged by reconciled term. The design's "voided in a later term" lost an acknowledged write. |
+| [321 Eligible copies](321-eligible-copies.md) | Removed copies stay candidates. The design's rule allowed a stale read, so the barrier asks the controllers. |
+| [330 Absent copies keep their assignment, and no copy is destroyed at once](330-detached-copies.md) | Absent copies keep their assignment, and no copy is destroyed at once. |
+| [331 One full disk does not stop a shard](331-flood-stage.md) | One full disk does not stop a shard. |
+| [332 Unreadable mappings, failed look-ups and erasure](332-mapped-reads-and-erasure.md) | Unreadable mappings, failed look-ups and erasure. |
+| [340 A connection names both ends](340-connections-name-both-ends.md) | A connection names both ends; how 0.1.0 is refused by name. |
+| [341 A full queue refuses](341-full-queues.md) | A full queue refuses; audit of the other queues; periodic tasks. |
+| [342 Feature levels and extensible encodings](342-feature-levels.md) | Length-delimited records, and the feature level. |
+| [343 Checks at startup](343-startup-checks.md) | zstd, wildcard address, collector, host names. |
+| [350 Moving an alias away from copies that are cut off](350-alias-fence.md) | Writes through an alias carry an epoch, and a move waits for the primaries. |
+| [351 Snapshots under I/O errors, damage and deletions](351-snapshot-safety.md) | Absence only from ENOENT; reused files are verified; a deleted index is omitted. |
+| [352 Bulks of tiny items, and the action lines of real clients](352-bulks-of-tiny-items.md) | Large bulks are written in slices, with a compressed response. |
+| [353 Reports that grow with the cluster, filtered aliases, and settings without effect](353-reports-and-filtered-aliases.md) | Reports are charged to the read budget; filters wrap the query; settings work or are refused. |
+| [360 One type per dynamic field and index](360-one-type-per-index.md) | Types are in the metadata; a copy assumes one, has it confirmed, and indexes again if it was wrong. |
+| [361 Flattened keys and fields past the limit](361-keyed-fields.md) | Flattened keys and fields past the limit share segment fields whose terms start with a hash of the path. |
+| [362 `_field_caps` and `_mapping` over many indices](362-field-capabilities.md) | `_field_caps` examines each distinct field once; responses are measured before they are allocated. |
+| [370 Why the differential test missed results that depend on shards](370-what-the-differential-test-missed.md) | Why 6,500 random requests missed shard-dependent results, and what the wider tests found. |
+| [371 The types of a whole search](371-types-of-a-whole-search.md) | Shards report types and assumptions; `_doc` values; points in time; the first scroll id. |
+| [372 Percentiles that do not depend on the merge order](372-percentile-sketch.md) | Percentiles that do not depend on merge order. |
+| [373 Pipeline aggregations run on rendered JSON](373-pipeline-aggregations.md) | Pipelines on rendered JSON, expression scripts, collapse, terminate_after. |
+| [380 Migrating a log of commands](380-migration-of-the-command-log.md) | Each entry of 0.1.0's log is converted to records at the same index and term, by a frozen copy of its state machine. |
+| [381 Health without a quorum](381-health-without-a-quorum.md) | Each health report asks the leader for a linearizable read, and the alert rules are evaluated on real scrapes. |

@@ -1,12 +1,12 @@
 package io.seqstore.simulator.cluster;
 
-import io.seqstore.controller.port.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.allocation.PlacementRule;
+import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
 import io.seqstore.controller.port.RuntimeRecord;
 import io.seqstore.controller.protocol.MessageTypes;

@@ -34,7 +34,10 @@ enum Mutation {
             "ControllerScenarioTest#nodeThatMisreadsAnAssignmentStopsAndKeepsItsFiles"),
     PUBLISH_WITHOUT_FIRST_DELTA("server/MetadataPublisher", "tailMap(version)", "tailMap(version, false)"),
     READ_WITHOUT_CONFIRMING_LEADERSHIP(
-            "server/ControllerCore", "raft.confirmLeadership(leaderTerm)", "CompletableFuture.completedFuture(0)", "ControllerScenarioTest#deposedLeaderConfirmsNoMetadata"),
+            "server/ControllerCore",
+            "raft.confirmLeadership(leaderTerm)",
+            "CompletableFuture.completedFuture(0)",
+            "ControllerScenarioTest#deposedLeaderConfirmsNoMetadata"),
     NO_HEARTBEAT_TIMEOUT("server/FailureDetector", "|| silenceMillis > absenceTimeoutMillis", ""),
     SUSPECT_FOREVER("server/FailureDetector", "observation.disconnected = false;", ""),
     COMMIT_WITHOUT_FSYNC("raft/RaftDirectory", "file.sync();", ""),

@@ -316,9 +316,10 @@ class OpenSearchDifferentialIT {
                     .mapToDouble(sortValues -> sortValues.get(0).asDouble())
                     .toArray();
             if (values.length >= ID_COUNT / 4) {
-                String body =
-                        "{\"size\":0,\"aggs\":{\"result\":{\"percentiles\":{\"field\":\"uid\"}}},\"query\":" + query + "}";
-                JsonNode actual = cluster.getClient().post("/explicit/_search", body).requireSuccess();
+                String body = "{\"size\":0,\"aggs\":{\"result\":{\"percentiles\":{\"field\":\"uid\"}}},\"query\":"
+                        + query + "}";
+                JsonNode actual =
+                        cluster.getClient().post("/explicit/_search", body).requireSuccess();
                 assertThat(actual.at("/aggregations/result/values").properties())
                         .as(body)
                         .hasSize(7)

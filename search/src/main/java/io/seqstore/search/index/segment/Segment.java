@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class Segment extends RefCount<Runnable> {
     private static final long VERIFICATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** Identifies this object in the {@link SegmentCache}, which must not keep the segment reachable. */
+    final Object cacheKey = new Object();
+
     final SegmentInfo info;
     final SegmentData data;
 

@@ -5,34 +5,20 @@ import io.seqstore.common.settings.Quantities;
 import io.seqstore.search.query.JsonFields;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 
 /** Divides time into the buckets of a date histogram. Buckets start at multiples of the interval in local time. */
-public final class DateRounding {
+public record DateRounding(
+        long intervalMillis, int intervalMonths, boolean calendar, ZoneRules rules, long offsetMillis) {
     private static final long DAY_MILLIS = 86_400_000;
     private static final long WEEK_MILLIS = 7 * DAY_MILLIS;
     /** The epoch is a Thursday, and weeks start on Monday. */
     private static final long WEEK_SHIFT_MILLIS = 3 * DAY_MILLIS;
 
-    private final long intervalMillis;
-    private final int intervalMonths;
-    private final boolean calendar;
-    private final ZoneRules rules;
-    private final long offsetMillis;
-
-    private DateRounding(long intervalMillis, int intervalMonths, boolean calendar, ZoneId zone, long offsetMillis) {
-        this.intervalMillis = intervalMillis;
-        this.intervalMonths = intervalMonths;
-        this.calendar = calendar;
-        this.rules = zone.getRules();
-        this.offsetMillis = offsetMillis;
-    }
-
     static DateRounding parse(JsonFields fields) {
-        ZoneId zone = fields.getTimeZone();
+        ZoneRules rules = fields.getTimeZone().getRules();
         long offsetMillis = fields.getParsed("offset", 0L, DateRounding::parseOffsetMillis);
         if (fields.getNode("interval") != null) {
             throw JsonFields.createError(
@@ -50,7 +36,7 @@ public final class DateRounding {
                 throw StoreException.ofIllegalArgument("[fixed_interval] must be a duration of at least 1ms, but is ["
                         + fields.getString("fixed_interval") + "]");
             }
-            return new DateRounding(millis, 0, false, zone, offsetMillis);
+            return new DateRounding(millis, 0, false, rules, offsetMillis);
         }
         int months = switch (unit) {
             case "month", "1M" -> 1;
@@ -69,7 +55,7 @@ public final class DateRounding {
         if (millis == 0) {
             throw StoreException.ofIllegalArgument("[calendar_interval] does not support [" + unit + "]");
         }
-        return new DateRounding(millis, months, true, zone, offsetMillis);
+        return new DateRounding(millis, months, true, rules, offsetMillis);
     }
 
     /** Returns the average length of a calendar unit, such as "month" or "1d", or the length of a duration. */
@@ -97,10 +83,6 @@ public final class DateRounding {
 
     boolean hasEqualWidths() {
         return intervalMonths == 0 && rules.isFixedOffset();
-    }
-
-    long getOffsetMillis() {
-        return offsetMillis;
     }
 
     /** Returns the start of the bucket that contains {@code epochMillis}. */

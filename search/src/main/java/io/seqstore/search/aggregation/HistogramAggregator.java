@@ -1,5 +1,8 @@
 package io.seqstore.search.aggregation;
 
+import java.util.List;
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.SegmentCache;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -66,12 +69,39 @@ final class HistogramAggregator extends BucketAggregator {
             matches.forEachBatch(this::collectBatch);
             return;
         }
-        for (ValueBlock block : ValueBlock.readBlocks(column.getSkipper(), maxDocument)) {
+        List<ValueBlock> blocks = ValueBlock.readBlocks(column.getSkipper(), maxDocument);
+        BlockHistograms histograms = null;
+        boolean isCacheRead = false;
+        for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
+            ValueBlock block = blocks.get(blockIndex);
             int matchCount = matches.countRange(block.start(), block.end());
+            if (matchCount == block.end() - block.start()
+                    && !findRun(block.minimum()).contains(block.maximum())) {
+                if (!isCacheRead) {
+                    isCacheRead = true;
+                    histograms = findBlockHistograms(matches.getSegment(), blocks);
+                }
+                if (histograms != null
+                        && histograms.forEachRun(blockIndex, (value, count) -> countRun(findRun(value), count))) {
+                    continue;
+                }
+            }
             if (matchCount > 0) {
                 countBlock(matches, block, matchCount);
             }
         }
+    }
+
+    private @Nullable BlockHistograms findBlockHistograms(LeafReaderContext segment, List<ValueBlock> blocks)
+            throws IOException {
+        if (blocks.size() == 1 || !(segment.reader() instanceof SegmentLeaf leaf)) {
+            return null;
+        }
+        BlockHistograms.Key key = new BlockHistograms.Key(column.getIndexedName(), source.getType(), aggregation.scale);
+        BlockHistograms cached = SegmentCache.findValue(leaf, key);
+        return cached != null
+                ? cached
+                : SegmentCache.loadIfRepeated(leaf, key, () -> new BlockHistograms(key, leaf, blocks));
     }
 
     private void countBlock(SegmentMatches matches, ValueBlock block, int matchCount) throws IOException {

@@ -123,13 +123,13 @@ interface HistogramScale {
         /** As in Elasticsearch, a bound is rounded before the offset is added. */
         @Override
         public long getExtendedKey(double bound) {
-            return rounding.getBucketStart((long) bound + rounding.getOffsetMillis());
+            return rounding.getBucketStart((long) bound + rounding.offsetMillis());
         }
 
         @Override
         public boolean isWithinBounds(long key, double minimum, double maximum) {
-            return (Double.isNaN(minimum) || key >= getExtendedKey(minimum) - rounding.getOffsetMillis())
-                    && (Double.isNaN(maximum) || key < getExtendedKey(maximum) - rounding.getOffsetMillis());
+            return (Double.isNaN(minimum) || key >= getExtendedKey(minimum) - rounding.offsetMillis())
+                    && (Double.isNaN(maximum) || key < getExtendedKey(maximum) - rounding.offsetMillis());
         }
     }
 }

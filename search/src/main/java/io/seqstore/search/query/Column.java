@@ -104,6 +104,11 @@ public final class Column {
         return denseValues != null;
     }
 
+    /** Returns the segment field that is read. Call it only if {@link #isDense}. */
+    public String getIndexedName() {
+        return source.variants.getFirst().getMapping().getIndexedName();
+    }
+
     /** Fills {@link #values} and {@link #positions} and returns their length. Batches may come in any order. */
     public int readValues(DocumentBatch batch) throws IOException {
         if (batch.documents[0] <= lastDocument) {

@@ -217,7 +217,11 @@ public final class SegmentMatches {
             }
             int[] documents = context.getScratchBatch().documents;
             for (int length = stream.intoArray(documents); length > 0; length = stream.intoArray(documents)) {
-                setBits(bits.getBits(), documents, length);
+                if (documents[length - 1] - documents[0] == length - 1) {
+                    bits.set(documents[0] - offset, documents[0] - offset + length);
+                } else {
+                    setBits(bits.getBits(), documents, length);
+                }
                 matchCount += length;
             }
         }

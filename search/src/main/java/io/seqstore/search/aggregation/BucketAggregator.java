@@ -116,10 +116,17 @@ abstract class BucketAggregator implements Aggregator {
                 counts[buckets[index]]++;
             }
         }
+        forwardDocuments(batch, column, buckets, valueCount, lowestBucket == NO_KEY);
+    }
+
+    /** Passes the document of each value that {@code column} has read to the sub-aggregators, without counting it. */
+    final void forwardDocuments(DocumentBatch batch, Column column, int[] buckets, int valueCount, boolean mayHaveNoKey)
+            throws IOException {
         if (childBatch == null) {
             return;
         }
-        if (column.isDense() && lowestBucket != NO_KEY) {
+        int[] positions = column.positions;
+        if (column.isDense() && !mayHaveNoKey) {
             System.arraycopy(batch.documents, 0, childBatch.documents, 0, valueCount);
             System.arraycopy(buckets, 0, childBatch.buckets, 0, valueCount);
             childBatch.count = valueCount;
@@ -198,8 +205,14 @@ abstract class BucketAggregator implements Aggregator {
         return bucket < documentCounts.length ? documentCounts[bucket] : 0;
     }
 
+    /** Returns the bucket number that the sub-aggregators received for a key. */
+    int findChildBucket(int parentBucket, int key) {
+        return findBucket(parentBucket, key);
+    }
+
     final Bucket buildBucket(int parentBucket, int key) throws IOException {
         context.reserveBytes(resultBucketBytes);
-        return new Bucket(getDocumentCount(parentBucket, key), children.buildResults(findBucket(parentBucket, key)));
+        return new Bucket(
+                getDocumentCount(parentBucket, key), children.buildResults(findChildBucket(parentBucket, key)));
     }
 }

@@ -1,8 +1,7 @@
 package io.seqstore.search.aggregation;
 
-import java.util.List;
-import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.SegmentCache;
+import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -12,6 +11,7 @@ import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;

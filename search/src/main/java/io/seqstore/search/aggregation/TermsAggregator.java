@@ -1,5 +1,7 @@
 package io.seqstore.search.aggregation;
 
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.cursors.IntCursor;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -7,8 +9,11 @@ import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
@@ -20,8 +25,14 @@ import org.apache.lucene.util.BytesRef;
 /**
  * Collects a terms aggregation. A segment's ordinals are translated to shard-wide keys on first use, so no structure
  * has to be rebuilt after a refresh.
+ *
+ * <p>At the top level, sub-aggregators at first receive only the keys below {@link #firstDeferredKey}. A second pass adds
+ * the other keys that the shard returns. Each bucket thus receives all its documents in one pass, in the same order.
  */
 final class TermsAggregator extends BucketAggregator {
+    /** A field with at most this many values needs no second pass. */
+    private static final int MIN_EAGER_KEY_COUNT = 1024;
+
     private final TermsAggregation aggregation;
     private final ValueSource source;
 
@@ -36,6 +47,12 @@ final class TermsAggregator extends BucketAggregator {
 
     private boolean hasAllKeys;
 
+    private final int firstDeferredKey;
+    private final List<SegmentMatches> deferredSegments = new ArrayList<>();
+
+    /** The sub-aggregators' bucket of each deferred key that is returned. Empty before the second pass. */
+    private final IntIntHashMap deferredBuckets = new IntIntHashMap(0);
+
     TermsAggregator(TermsAggregation aggregation, AggregationContext context, boolean topLevel) throws IOException {
         super(aggregation.children, context, topLevel);
         this.aggregation = aggregation;
@@ -49,6 +66,9 @@ final class TermsAggregator extends BucketAggregator {
                 : aggregation.exclude.createPredicate(format, context.getShard());
         this.column = new Column(source);
         this.dictionary = new KeyDictionary(context, source.getType());
+        this.firstDeferredKey = topLevel && !aggregation.children.isEmpty() && !aggregation.order.usesMetrics()
+                ? Math.max(MIN_EAGER_KEY_COUNT, aggregation.shardSize)
+                : Integer.MAX_VALUE;
     }
 
     @Override
@@ -69,6 +89,10 @@ final class TermsAggregator extends BucketAggregator {
                 || !source.getType().isBinary()
                 || matches.getKnownCount() < column.getOrdinalCount() / 128) {
             matches.forEachBatch(this::collectBatch);
+            if (dictionary.getSize() > firstDeferredKey) {
+                context.reserveBytes(matches.getSegment().reader().maxDoc() / Byte.SIZE);
+                deferredSegments.add(matches);
+            }
             return;
         }
         TermsEnum terms = matches.isWholeSegment() && (column.isDense() || aggregation.options.missing() == null)
@@ -120,7 +144,55 @@ final class TermsAggregator extends BucketAggregator {
                 }
             }
         }
+        if (!deferredBuckets.isEmpty()) {
+            for (int index = 0; index < valueCount; index++) {
+                keys[index] =
+                        keys[index] < firstDeferredKey ? NO_KEY : deferredBuckets.getOrDefault(keys[index], NO_KEY);
+            }
+            forwardDocuments(batch, column, keys, valueCount, true);
+            return;
+        }
+        if (dictionary.getSize() > firstDeferredKey) {
+            for (int index = 0; index < valueCount; index++) {
+                if (keys[index] >= firstDeferredKey) {
+                    addCount(keys[index], 1);
+                    keys[index] = NO_KEY;
+                }
+            }
+        }
         addDocuments(batch, column, keys, valueCount);
+    }
+
+    /** The second pass. */
+    private void collectDeferredKeys(Collection<Candidate> selected) throws IOException {
+        for (Candidate candidate : selected) {
+            if (candidate.key >= firstDeferredKey) {
+                deferredBuckets.put(candidate.key, firstDeferredKey + deferredBuckets.size());
+            }
+        }
+        if (deferredBuckets.isEmpty()) {
+            return;
+        }
+        for (SegmentMatches matches : deferredSegments) {
+            startSegment(matches.getSegment());
+            if (source.getType().isBinary()) {
+                // Other terms are translated to key 0, which this pass ignores, so they are not looked up.
+                Arrays.fill(keysByOrdinal, 0, column.getOrdinalCount() - 1, 1);
+                for (IntCursor key : deferredBuckets.keys()) {
+                    long ordinal =
+                            column.findOrdinal(dictionary.getValue(key.value).bytes());
+                    if (ordinal >= 0) {
+                        keysByOrdinal[(int) ordinal] = key.value + 1;
+                    }
+                }
+            }
+            matches.forEachBatch(this::collectBatch);
+        }
+    }
+
+    @Override
+    int findChildBucket(int parentBucket, int key) {
+        return key < firstDeferredKey ? super.findChildBucket(parentBucket, key) : deferredBuckets.get(key);
     }
 
     private int getKey(long value) throws IOException {
@@ -193,6 +265,7 @@ final class TermsAggregator extends BucketAggregator {
                 minimumCount = selected.element().entry.getValue().documentCount;
             }
         }
+        collectDeferredKeys(selected);
         TermsAggregation.Result result = aggregation.new Result();
         for (Candidate candidate : selected) {
             result.buckets.put(

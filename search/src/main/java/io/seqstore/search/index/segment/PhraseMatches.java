@@ -56,7 +56,8 @@ final class PhraseMatches implements Accountable {
         LongIntHashMap indicesByImpact = new LongIntHashMap();
         while (cursor.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
             norms.advanceExact(cursor.docID());
-            long impact = (long) cursor.getFrequency() << Integer.SIZE | Integer.toUnsignedLong((int) norms.longValue());
+            long impact =
+                    (long) cursor.getFrequency() << Integer.SIZE | Integer.toUnsignedLong((int) norms.longValue());
             if (indicesByImpact.putIfAbsent(impact, impactList.size())) {
                 impactList.add(impact);
             }

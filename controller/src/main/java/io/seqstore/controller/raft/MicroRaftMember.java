@@ -92,6 +92,9 @@ public final class MicroRaftMember implements Raft {
     /** Is updated before each message, and read without the event loop, so that no read waits for an fsync. */
     private volatile @Nullable MemberStatus publishedStatus;
 
+    /** Describes a log that is readable but cannot be written. The other members' gates wait for it all the same. */
+    private volatile @Nullable MemberStatus readOnlyStatus;
+
     private volatile boolean leaderKnown;
     private volatile long witnessedIndex;
     private @Nullable Session session;
@@ -123,7 +126,7 @@ public final class MicroRaftMember implements Raft {
                             return completedFuture(new WireWriter(0));
                         }));
         ports.messenger().registerHandler(MessageTypes.RAFT_MEMBER_STATUS, (_, _) -> {
-            MemberStatus status = publishedStatus;
+            MemberStatus status = Optional.ofNullable(publishedStatus).orElse(readOnlyStatus);
             return status == null
                     ? CompletableFuture.failedFuture(createUnavailableError("its Raft directory is not open"))
                     : completedFuture(status.encode());
@@ -255,7 +258,7 @@ public final class MicroRaftMember implements Raft {
         try {
             RaftLog log = directory.readLog(settings.initialVoters());
             started.complete(null);
-            var store = new MicroRaftStore(directory, log);
+            var store = openStore(directory, log);
             session = new Session(
                     store,
                     new MicroRaftStateMachine(stateMachine, store),
@@ -268,6 +271,27 @@ public final class MicroRaftMember implements Raft {
                     new IOException("cannot open the controller directory [" + directory.getPath() + "]: " + e, e))) {
                 scheduleReopening(e.toString());
             }
+        }
+    }
+
+    private MicroRaftStore openStore(RaftDirectory directory, RaftLog log) throws IOException {
+        try {
+            var store = new MicroRaftStore(directory, log);
+            readOnlyStatus = null;
+            return store;
+        } catch (IOException e) {
+            // The member does not vote, so it reports what it would after a reboot.
+            DirectoryState state =
+                    directory.getState() == DirectoryState.CURRENT ? DirectoryState.UNVERIFIED : directory.getState();
+            readOnlyStatus = new MemberStatus(
+                    0,
+                    log.term(),
+                    log.getLastEntry(),
+                    state,
+                    false,
+                    log.snapshot().voters(),
+                    log.getVoters());
+            throw e;
         }
     }
 

@@ -63,6 +63,23 @@ class DiskFaultIT {
         }
     }
 
+    /** A rebooted controller votes only once it has heard from all the others, also from one that cannot write. */
+    @Test
+    void regainsTheQuorumAfterARebootWhileAnotherDiskIsFull() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            scenario.triggerFault(new Fault.FullDisk(), "node-2", () -> scenario.requestCompaction("node-2"));
+            scenario.waitUntilOutOfSync("node-2", "node-1");
+            scenario.rebootHosts("node-1", "node-3");
+
+            scenario.launchNodes("node-1", "node-3");
+            scenario.waitForWrites();
+
+            scenario.injectFault(new Fault.None(), "node-2");
+            scenario.recoverCluster();
+            scenario.checkPromises();
+        }
+    }
+
     /** The pause starts elections whose terms cannot be written. */
     @Test
     void keepsTheMetadataWhenAllDisksAreFullDuringAnElection() throws Exception {

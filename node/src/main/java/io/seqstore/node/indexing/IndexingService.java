@@ -1,6 +1,5 @@
 package io.seqstore.node.indexing;
 
-import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
@@ -23,18 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
 public final class IndexingService implements LocalCopyListener, DerivedIndices, AutoCloseable {
     private static final long TICK_MILLIS = 200;
-
-    /** After this many ticks without an operation, offer or request, only one in so many visits the copies. */
-    private static final int IDLE_TICK_COUNT = 10;
 
     private final IndexingSettings settings;
     private final Peers peers;
@@ -44,9 +37,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final FieldTypeService fieldTypes;
     private final CatchUpDetector catchUpDetector;
     private final Map<ShardId, CopyIndexer> indexers = new ConcurrentHashMap<>();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("indexing-timer").factory());
-    private final AtomicLong ticksSinceActivity = new AtomicLong();
+    private final IndexingTimer timer = new IndexingTimer(Duration.ofMillis(TICK_MILLIS), this::handleTick);
     private final BacklogController backlogController = new BacklogController();
 
     public IndexingService(Settings nodeSettings, Peers peers, ControllerClient controller, LocalCopies copies) {
@@ -74,7 +65,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         });
         peers.getTransport()
                 .registerHandler(MessageTypes.OFFER_REQUEST, message -> handleOfferRequest(message.getPayload()));
-        PeriodicTasks.scheduleTask(timer, Duration.ofMillis(TICK_MILLIS), this::handleTick);
+        timer.recordActivity();
     }
 
     /**
@@ -115,7 +106,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     @Override
     public void onCopyOpened(LocalCopy copy) {
-        ticksSinceActivity.lazySet(0);
+        timer.recordActivity();
         closeIndexer(copy.shardId());
         Path directory = copy.store().getDirectory().resolve("search").resolve(Long.toHexString(copy.historyId()));
         HistorySource source =
@@ -134,7 +125,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     @Override
     public void onGlobalCheckpointAdvanced(ShardId shardId, long globalCheckpoint) {
-        ticksSinceActivity.lazySet(0);
+        timer.recordActivity();
         CopyIndexer indexer = indexers.get(shardId);
         if (indexer != null) {
             indexer.scheduleWork();
@@ -144,7 +135,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /** Abandons uncommitted work, which the next start repeats from history. */
     @Override
     public void close() {
-        timer.shutdownNow();
+        timer.close();
         indexers.keySet().forEach(this::closeIndexer);
         fieldTypes.close();
         exchange.close();
@@ -159,7 +150,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     }
 
     private <T> void handleOffer(SegmentOffer<T> offer, BiConsumer<CopySharing, SegmentOffer<T>> receiver) {
-        ticksSinceActivity.lazySet(0);
+        timer.recordActivity();
         CopyIndexer indexer = indexers.get(offer.shardId());
         if (indexer != null) {
             receiver.accept(indexer.getSharing(), offer);
@@ -174,11 +165,8 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         }
     }
 
-    private void handleTick() {
-        long tickCount = ticksSinceActivity.incrementAndGet();
-        if (getBacklogRatio() == 0 && tickCount > IDLE_TICK_COUNT && tickCount % IDLE_TICK_COUNT != 0) {
-            return;
-        }
+    /** Returns whether a backlog slows writes, or may soon. */
+    private boolean handleTick() {
         DoubleSummaryStatistics overdueNanos =
                 indexers.values().stream().mapToDouble(CopyIndexer::handleTick).summaryStatistics();
         double drainNanos = Math.max(overdueNanos.getMax(), overdueNanos.getSum() / settings.threadCount());
@@ -190,6 +178,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         delegation.sampleUtilization();
         pool.setCatchingUp(catchUpDetector.updateState(
                 peers.getMetadata(), indexers.values().stream().allMatch(CopyIndexer::isInSync)));
+        return getBacklogRatio() > 0;
     }
 
     private <T> CompletableFuture<T> callIndexer(ShardId shardId, Function<CopyIndexer, CompletableFuture<T>> call) {
@@ -199,7 +188,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     }
 
     private CopyIndexer getIndexer(ShardId shardId) {
-        ticksSinceActivity.lazySet(0);
+        timer.recordActivity();
         CopyIndexer indexer = indexers.get(shardId);
         if (indexer == null) {
             throw StoreException.ofUnavailableShard("this node has no open copy of shard " + shardId);

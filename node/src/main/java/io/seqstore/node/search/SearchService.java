@@ -81,7 +81,7 @@ public final class SearchService implements AutoCloseable {
         ViewRenewer renewer = new ViewRenewer(
                 views,
                 System::nanoTime,
-                (action, delayNanos) -> timer.schedule(action, delayNanos, TimeUnit.NANOSECONDS));
+                new CoalescingTimer(timer));
         fieldTypes = indexing.getFieldTypes();
         refresher = new Refresher(peers, renewer);
         copies.addListener(new LocalCopyListener() {

@@ -27,6 +27,9 @@ final class ViewRenewer {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MIN_RENEWAL_LEAD = Duration.ofMillis(50);
 
+    /** A renewal may start this fraction of the maximum age early. */
+    private static final int RENEWAL_SLACK_DIVISOR = 5;
+
     /** The local copies. */
     interface Copies {
         /** Returns a negative value if the index has no refresh interval. */
@@ -39,8 +42,8 @@ final class ViewRenewer {
     }
 
     interface Timer {
-
-        void scheduleAction(Runnable action, long delayNanos);
+        /** Runs {@code action} after {@code delayNanos}, or up to {@code slackNanos} earlier. */
+        void scheduleAction(Runnable action, long delayNanos, long slackNanos);
     }
 
     private record Renewal(long startNanos, CompletableFuture<Long> coveredSeqNo) {}
@@ -139,7 +142,9 @@ final class ViewRenewer {
             long maxAgeNanos = getMaxAgeNanos();
             long durationNanos = nanoClock.getAsLong() - completed.startNanos;
             long leadNanos = Math.min(maxAgeNanos / 2, MIN_RENEWAL_LEAD.toNanos() + 2 * durationNanos);
-            timer.scheduleAction(() -> renewInBackground(completed), maxAgeNanos - leadNanos - durationNanos);
+            // Renewals that run together delay each other, so only quick ones may move to join others.
+            long slackNanos = durationNanos < MIN_RENEWAL_LEAD.toNanos() ? maxAgeNanos / RENEWAL_SLACK_DIVISOR : 0;
+            timer.scheduleAction(() -> renewInBackground(completed), maxAgeNanos - leadNanos - durationNanos, slackNanos);
         }
 
         private void renewInBackground(Renewal previous) {

@@ -37,7 +37,7 @@ class ViewRenewerTest {
                 }
             },
             () -> nowNanos,
-            (action, delayNanos) -> scheduledActions.put(nowNanos + delayNanos, action));
+            (action, delayNanos, _) -> scheduledActions.put(nowNanos + delayNanos, action));
 
     private void advanceClock(long millis) {
         for (int step = 0; step < millis; step++) {

@@ -42,6 +42,9 @@ final class CopyIndexer implements DerivedData {
     private static final Duration SEARCH_OFFER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration FLUSH_OFFER_TIMEOUT = Duration.ofSeconds(4);
 
+    /** A commit that is due waits this long for the merge of its small segments. Replicas wait longer for its offer. */
+    private static final Duration TAIL_MERGE_TIMEOUT = Duration.ofSeconds(5);
+
     private final Path directory;
     private final IndexLifecycle lifecycle;
     private final FieldScanner scanner;
@@ -268,14 +271,31 @@ final class CopyIndexer implements DerivedData {
         if (backlog <= 0 && !index.hasUncommittedChanges()) {
             lastCleanNanos = System.nanoTime();
         }
-        boolean late = System.nanoTime() - lastCleanNanos > settings.maxDelay().toNanos();
-        scheduleIndexing(current, stableSeqNo, late);
+        long overdueNanos = System.nanoTime() - lastCleanNanos - settings.maxDelay().toNanos();
+        scheduleIndexing(current, stableSeqNo, overdueNanos > 0);
         scheduleMerge(current, indexedSeqNo);
-        if (commitWaiters.hasWaiterUpTo(indexedSeqNo)
-                || (late && index.hasUncommittedChanges())
-                || indexedSeqNo - index.getCommittedSeqNo() >= index.getBatchOperationCount()) {
-            tasks.submitTask(CopyTasks.Kind.COMMIT, pool.getFileExecutor(), () -> commitIndex(current));
+        scheduleCommit(current, indexedSeqNo, overdueNanos);
+    }
+
+    private void scheduleCommit(OpenIndex current, long indexedSeqNo, long overdueNanos) {
+        ShardIndex index = current.index();
+        boolean urgent = commitWaiters.hasWaiterUpTo(indexedSeqNo)
+                || indexedSeqNo - index.getCommittedSeqNo() >= index.getBatchOperationCount();
+        if (!urgent && (overdueNanos <= 0 || !index.hasUncommittedChanges())) {
+            return;
         }
+        if (urgent || followingPrimary || overdueNanos > TAIL_MERGE_TIMEOUT.toNanos() || !index.getMerger().hasSmallTail()) {
+            submitCommit(current);
+        } else {
+            tasks.submitTask(CopyTasks.Kind.MERGE, pool.getExecutor(Priority.MERGE), () -> {
+                index.getMerger().mergeSmallTail();
+                submitCommit(current);
+            });
+        }
+    }
+
+    private void submitCommit(OpenIndex current) {
+        tasks.submitTask(CopyTasks.Kind.COMMIT, pool.getFileExecutor(), () -> commitIndex(current));
     }
 
     private void scheduleIndexing(OpenIndex current, long stableSeqNo, boolean late) {

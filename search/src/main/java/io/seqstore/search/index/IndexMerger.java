@@ -61,6 +61,18 @@ public final class IndexMerger {
         }
     }
 
+    public boolean hasSmallTail() {
+        return !selectSmallTail(store.peekSnapshot()).isEmpty();
+    }
+
+    /** Combines the newest small segments that are not sealed, so that a commit writes and shares one file for them. */
+    public void mergeSmallTail() throws IOException {
+        IndexSnapshot acquired = store.acquireSnapshot();
+        try (Closeable _ = acquired::decRef) {
+            runMerge(selectSmallTail(acquired), acquired.maxSeqNo, ExportedSegments::close);
+        }
+    }
+
     /** Returns whether {@link #reindexSegment} may find work. */
     public boolean needsReindexing() {
         return verifier.hasFoundUnsettledSegment() && source.canDecideFields();
@@ -153,6 +165,10 @@ public final class IndexMerger {
             }
         }
         return selection;
+    }
+
+    private List<SegmentLeaf> selectSmallTail(IndexSnapshot snapshot) {
+        return selector.selectSmallTail(snapshot.getSegmentsAbove(store.getSealedSeqNo()));
     }
 
     private void runMerge(List<SegmentLeaf> inputs, long maxSeqNo, IOConsumer<ExportedSegments<MergedSegment>> exporter)

@@ -91,6 +91,31 @@ class ShardIndexTest {
     }
 
     @Test
+    void commitsAndSharesOneFileForTheSmallSegmentsOfARange() throws IOException {
+        setHeapBudget(HEAP_BUDGET_BYTES);
+        try (ShardIndex primary = openIndex("primary");
+                ShardIndex replica = openIndex("replica")) {
+            for (int round = 1; round <= 3; round++) {
+                for (int remaining = 5; remaining > 0; remaining--) {
+                    primary.indexOperations(appendOperations(40));
+                }
+                assertThat(primary.getMerger().hasSmallTail()).isTrue();
+
+                primary.getMerger().mergeSmallTail();
+
+                assertThat(primary.getMerger().hasSmallTail()).isFalse();
+                try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
+                    primary.commit();
+                    assertThat(importRange(sealed, replica)).isTrue();
+                }
+                assertThat(listFiles("replica")).hasSize(round);
+                assertLiveDocuments(primary);
+                assertLiveDocuments(replica);
+            }
+        }
+    }
+
+    @Test
     void movesASegmentToAFileWhenItOutgrowsTheHeapBudget() throws IOException {
         setHeapBudget(200_000);
         try (ShardIndex index = openIndex("copy")) {

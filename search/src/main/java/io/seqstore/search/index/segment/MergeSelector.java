@@ -21,6 +21,23 @@ public record MergeSelector(long maxSegmentBytes) {
     /** Bounds the documents of a segment, and with them the heap that its merge needs. */
     private static final long MIN_BYTES_PER_DOCUMENT = 32;
 
+    /** Writing, syncing and sending a smaller segment on three copies costs more than merging it. */
+    private static final long SMALL_SEGMENT_BYTES = 1 << 20;
+
+    /** Returns the last of {@code leaves} that are too small to be committed one by one, or an empty list. */
+    public List<SegmentLeaf> selectSmallTail(List<SegmentLeaf> leaves) {
+        int count = 0;
+        long totalBytes = 0;
+        for (SegmentLeaf leaf : leaves.reversed()) {
+            totalBytes += getLiveBytes(leaf);
+            if (count == MAX_INPUT_COUNT || getLiveBytes(leaf) > SMALL_SEGMENT_BYTES || totalBytes > maxSegmentBytes) {
+                break;
+            }
+            count++;
+        }
+        return count < 2 ? List.of() : leaves.subList(leaves.size() - count, leaves.size());
+    }
+
     /** Returns the inputs of the cheapest worthwhile merge, or an empty list. */
     public List<SegmentLeaf> selectMerge(List<SegmentLeaf> leaves) {
         long[] sizes = leaves.stream().mapToLong(MergeSelector::getLiveBytes).toArray();

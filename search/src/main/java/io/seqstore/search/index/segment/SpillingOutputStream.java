@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a segment on the heap, and moves it to a file when it grows too large or the node's budget is used up. */
 final class SpillingOutputStream extends OutputStream {
-    /** Above this size, the fixed costs of a file are small beside those of building the segment. */
-    private static final int MAX_HEAP_BYTES = 2 << 20;
+    /** Below half of the smallest G1 region, since a humongous array can start a concurrent collection. */
+    private static final int MAX_HEAP_BYTES = 500 << 10;
 
     private final Semaphore heapBudget;
     private final IOSupplier<OutputStream> fileFactory;

@@ -271,7 +271,8 @@ final class CopyIndexer implements DerivedData {
         if (backlog <= 0 && !index.hasUncommittedChanges()) {
             lastCleanNanos = System.nanoTime();
         }
-        long overdueNanos = System.nanoTime() - lastCleanNanos - settings.maxDelay().toNanos();
+        long overdueNanos =
+                System.nanoTime() - lastCleanNanos - settings.maxDelay().toNanos();
         scheduleIndexing(current, stableSeqNo, overdueNanos > 0);
         scheduleMerge(current, indexedSeqNo);
         scheduleCommit(current, indexedSeqNo, overdueNanos);
@@ -284,7 +285,10 @@ final class CopyIndexer implements DerivedData {
         if (!urgent && (overdueNanos <= 0 || !index.hasUncommittedChanges())) {
             return;
         }
-        if (urgent || followingPrimary || overdueNanos > TAIL_MERGE_TIMEOUT.toNanos() || !index.getMerger().hasSmallTail()) {
+        if (urgent
+                || followingPrimary
+                || overdueNanos > TAIL_MERGE_TIMEOUT.toNanos()
+                || !index.getMerger().hasSmallTail()) {
             submitCommit(current);
         } else {
             tasks.submitTask(CopyTasks.Kind.MERGE, pool.getExecutor(Priority.MERGE), () -> {

@@ -56,7 +56,8 @@ final class IndexingTimer implements AutoCloseable {
             if (ticks != null) {
                 ticks.cancel(false);
             }
-            ticks = PeriodicTasks.scheduleTask(executor, interval.multipliedBy(idle ? IDLE_TICK_COUNT : 1), this::runTick);
+            ticks = PeriodicTasks.scheduleTask(
+                    executor, interval.multipliedBy(idle ? IDLE_TICK_COUNT : 1), this::runTick);
         }
     }
 }

@@ -78,10 +78,7 @@ public final class SearchService implements AutoCloseable {
                 new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
         scrolls = new Scrolls(peers, this::createTask, maxScrollCount);
         LocalViews views = new LocalViews(peers::getMetadata, copies, indexing);
-        ViewRenewer renewer = new ViewRenewer(
-                views,
-                System::nanoTime,
-                new CoalescingTimer(timer));
+        ViewRenewer renewer = new ViewRenewer(views, System::nanoTime, new CoalescingTimer(timer));
         fieldTypes = indexing.getFieldTypes();
         refresher = new Refresher(peers, renewer);
         copies.addListener(new LocalCopyListener() {

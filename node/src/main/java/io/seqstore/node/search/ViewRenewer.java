@@ -144,7 +144,8 @@ final class ViewRenewer {
             long leadNanos = Math.min(maxAgeNanos / 2, MIN_RENEWAL_LEAD.toNanos() + 2 * durationNanos);
             // Renewals that run together delay each other, so only quick ones may move to join others.
             long slackNanos = durationNanos < MIN_RENEWAL_LEAD.toNanos() ? maxAgeNanos / RENEWAL_SLACK_DIVISOR : 0;
-            timer.scheduleAction(() -> renewInBackground(completed), maxAgeNanos - leadNanos - durationNanos, slackNanos);
+            timer.scheduleAction(
+                    () -> renewInBackground(completed), maxAgeNanos - leadNanos - durationNanos, slackNanos);
         }
 
         private void renewInBackground(Renewal previous) {

@@ -35,3 +35,7 @@ after a reboot. Two cases remained, by reasoning; no seed reached them, and the 
 Crash vectors in every response would close only the second. Waiting for all closes both and removes two rules, so that was chosen, and the test
 restores any minority from images again. The cost: after a site-wide power loss from which one of five does not return, an operator must start
 it with an empty directory, as with three.
+
+Waiting for all without exception broke the replacement of a lost controller under a new name: the new one waited for the one that it replaces. A member that
+is not among the committed voters therefore needs only their leader and a current majority. It can have promised something only if its addition was under way
+when it lost its disk.

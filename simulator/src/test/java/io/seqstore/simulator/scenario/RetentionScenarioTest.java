@@ -155,7 +155,8 @@ class RetentionScenarioTest extends Scenario {
     @Test
     void copyIsAdmittedOnlyAfterItsCheckpointIsPersisted() {
         overwriteWithoutReplicaA();
-        replicaA.setSyncMillis(100);
+        // An fsync outlasts the admission, but the catch-up does not lag, which would delay the admission by itself.
+        replicaA.setSyncMillis(40);
         replicaA.startProcess();
         cluster.runUntil("the copy is admitted", () -> isInSyncSet(replicaA));
 

@@ -114,6 +114,10 @@ final class OpenCopy {
         }
     }
 
+    boolean isQuiet() {
+        return context.getReads().isEmpty() && role.isQuiet();
+    }
+
     boolean isIdle() {
         return !log.hasPendingSync() && context.getReads().isEmpty() && role.isIdle();
     }

@@ -9,6 +9,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ReadQueue;
+import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.CopyStatus;
@@ -154,9 +155,16 @@ public final class ShardHost {
 
     /** Checks the timeouts of the copies that have any. Call it every 10 to 50 ms. */
     public void tick() {
+        long previousProbeRound = context.getNowMillis() / Timeouts.PROBE_INTERVAL_MILLIS;
         context.advanceTime();
+        boolean probesDue = context.getNowMillis() / Timeouts.PROBE_INTERVAL_MILLIS > previousProbeRound;
         activeShards.removeIf(shard -> !shardsToFlush.contains(shard) && shard.isIdle());
-        activeShards.forEach(shard -> shard.runOnOpenCopy(OpenCopy::tick));
+        for (LocalShard shard : activeShards) {
+            OpenCopy copy = shard.findOpenCopy();
+            if (probesDue || copy == null || !copy.isQuiet()) {
+                shard.runOnOpenCopy(OpenCopy::tick);
+            }
+        }
         if (context.getNowMillis() >= nextSweepMillis) {
             nextSweepMillis = context.getNowMillis() + IDLE_SWEEP_MILLIS;
             shards.values().forEach(this::scheduleFlush);

@@ -23,5 +23,10 @@ public interface Role {
     /** Returns whether no timeout is running, so that the copy needs no ticks. */
     boolean isIdle();
 
+    /** Returns whether only the ticks at multiples of {@link Timeouts#PROBE_INTERVAL_MILLIS} can have work. */
+    default boolean isQuiet() {
+        return isIdle();
+    }
+
     void close(String reason);
 }

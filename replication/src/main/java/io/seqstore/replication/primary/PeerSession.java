@@ -257,14 +257,23 @@ final class PeerSession implements HistoryStream.Target {
 
     /** Returns whether the copy is known to have persisted everything, so that there is nothing to send. */
     boolean isSettled() {
+        return hasNothingOutstanding()
+                && peer.retainedSeqNo >= log.getGlobalCheckpoint()
+                && reportedRetentionFloor == log.getRetentionFloor();
+    }
+
+    /** Returns whether at most the probe of a quiet copy remains to be sent. */
+    boolean isQuiet() {
+        return peer.isInSync() && hasNothingOutstanding() && !health.isBehind();
+    }
+
+    private boolean hasNothingOutstanding() {
         return stream != null
                 && probedSlots == null
                 && !isConfirmingTerm()
                 && !health.isDisconnected()
                 && !admissionDeferred
-                && getLocalCheckpoint() >= log.getMaxSeqNo()
-                && peer.retainedSeqNo >= log.getGlobalCheckpoint()
-                && reportedRetentionFloor == log.getRetentionFloor();
+                && getLocalCheckpoint() >= log.getMaxSeqNo();
     }
 
     void sendMessage(ToReplica payload) {

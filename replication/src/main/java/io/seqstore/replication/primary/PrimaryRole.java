@@ -171,6 +171,15 @@ public final class PrimaryRole implements Role {
     }
 
     @Override
+    public boolean isQuiet() {
+        return stage == Stage.ACTIVE
+                && log.getGlobalCheckpoint() == log.getMaxSeqNo()
+                && writes.isIdle()
+                && inSyncManager.isIdle()
+                && group.isQuiet();
+    }
+
+    @Override
     public void close(String reason) {
         writes.failWritesDueBy(Long.MAX_VALUE, reason);
         copy.getReads().setCheckpointFrozen(false);

@@ -156,6 +156,15 @@ final class ReplicationGroup {
         return true;
     }
 
+    boolean isQuiet() {
+        for (Peer peer : peers) {
+            if (peer.session == null ? needsSession(peer) : !peer.session.isQuiet()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** A retiring copy counts until it is unassigned, because the controller can still cancel its retirement. */
     private boolean isWithinRetention(Peer peer) {
         AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());

@@ -37,5 +37,4 @@ restores any minority from images again. The cost: after a site-wide power loss 
 it with an empty directory, as with three.
 
 Waiting for all without exception broke the replacement of a lost controller under a new name: the new one waited for the one that it replaces. A member that
-is not among the committed voters therefore needs only their leader and a current majority. It can have promised something only if its addition was under way
-when it lost its disk.
+no voter list names therefore needs only a leader and a majority that still follows it.

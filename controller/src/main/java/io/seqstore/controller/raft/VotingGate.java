@@ -72,7 +72,6 @@ final class VotingGate {
                 && !selectOthers(settings.initialVoters().stream()).stream()
                         .allMatch(voter -> knownNames.contains(voter.name()));
         if (timedOut
-                || isJoiningUnderLeader(reference)
                 || isConfirmedNonVoter(reference)
                 || (!peersMissing
                         && hasEnoughReports(ownStatus, reference.committedVoters())
@@ -120,18 +119,6 @@ final class VotingGate {
                                                         status.isCurrent() && status.term() == reference.term())
                                                 .count()
                                         > voters.size() / 2);
-    }
-
-    /** A member that is not yet a voter may be replacing a lost one, which will never answer. */
-    private boolean isJoiningUnderLeader(MemberStatus reference) {
-        List<NodeAddress> voters = reference.committedVoters();
-        return reference.leader()
-                && reference.term() >= minimumTerm
-                && selectOthers(voters.stream()).size() == voters.size()
-                && findReports(voters.stream()).stream()
-                                .filter(MemberStatus::isCurrent)
-                                .count()
-                        > voters.size() / 2;
     }
 
     private boolean hasEnoughReports(MemberStatus ownStatus, List<NodeAddress> voters) {

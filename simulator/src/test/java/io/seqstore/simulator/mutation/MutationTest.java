@@ -10,6 +10,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -73,22 +74,31 @@ class MutationTest {
     private static void assertSomeSeedFails(Mutation mutation, ClassLoader loader) throws ReflectiveOperationException {
         Method runSeed = loader.loadClass(Simulation.class.getName()).getMethod("runSeed", long.class, Consumer.class);
         long knownSeed = Long.parseLong(SEEDS.getProperty(mutation.name(), "0"));
-        for (long seed : LongStream.concat(LongStream.of(knownSeed), LongStream.range(0, MAX_SEED_COUNT))
-                .toArray()) {
-            try {
-                runSeed.invoke(null, seed, null);
-            } catch (InvocationTargetException failure) {
-                Throwable cause = failure.getCause();
-                if (cause.getClass().getName().equals(InvariantViolation.class.getName())) {
-                    Simulation.runSeed(seed, null);
-                    SEEDS.setProperty(mutation.name(), Long.toString(seed));
-                    System.out.println(
-                            mutation + " | " + seed + " | " + cause.getMessage().split(": \\[|\n", 2)[0]);
-                    return;
-                }
-            }
+        long seed = findViolation(runSeed, knownSeed).isPresent()
+                ? knownSeed
+                : LongStream.range(0, MAX_SEED_COUNT)
+                        .parallel()
+                        .filter(candidate -> findViolation(runSeed, candidate).isPresent())
+                        .findAny()
+                        .orElseThrow(() -> new AssertionError(mutation + " survived seedCount=" + MAX_SEED_COUNT));
+        Simulation.runSeed(seed, null);
+        SEEDS.setProperty(mutation.name(), Long.toString(seed));
+        System.out.println(
+                mutation + " | " + seed + " | " + findViolation(runSeed, seed).orElseThrow());
+    }
+
+    /** Returns the rule that the mutated classes violate with {@code seed}. */
+    private static Optional<String> findViolation(Method runSeed, long seed) {
+        try {
+            runSeed.invoke(null, seed, null);
+            return Optional.empty();
+        } catch (InvocationTargetException failure) {
+            return Optional.of(failure.getCause())
+                    .filter(cause -> cause.getClass().getName().equals(InvariantViolation.class.getName()))
+                    .map(cause -> cause.getMessage().split(": \\[|\n", 2)[0]);
+        } catch (IllegalAccessException failure) {
+            throw new LinkageError(failure.getMessage(), failure);
         }
-        throw new AssertionError(mutation + " survived seedCount=" + MAX_SEED_COUNT);
     }
 
     private static void assertScenarioFails(Mutation mutation, ClassLoader loader) throws ReflectiveOperationException {

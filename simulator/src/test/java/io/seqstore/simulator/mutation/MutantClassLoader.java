@@ -23,7 +23,7 @@ final class MutantClassLoader extends ClassLoader {
     }
 
     @Override
-    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
         if (findLoadedClass(name) != null || RELOADED_PACKAGES.stream().noneMatch(name::startsWith)) {
             return super.loadClass(name, resolve);
         }

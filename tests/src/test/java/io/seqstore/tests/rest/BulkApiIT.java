@@ -24,6 +24,13 @@ import org.junit.jupiter.api.Test;
 /** Bulk bodies of unusual size or form. The nodes have a heap of 256 MB. */
 class BulkApiIT extends SharedCluster {
     @Test
+    void storesAMillionItemsOfOneBody() {
+        first.checkText(
+                "POST /million/_bulk?filter_path=errors " + "{'index':{}}\n{}\n".repeat(1_000_000), "{'errors':false}");
+        first.sendRequest("DELETE /million");
+    }
+
+    @Test
     void storesABodyOfTinyItemsInOrder() {
         int itemCount = 260_000;
         String body = IntStream.range(0, itemCount)

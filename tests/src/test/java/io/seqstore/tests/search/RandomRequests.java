@@ -23,13 +23,16 @@ final class RandomRequests {
 
     static String createBucketDetailsRequest(RandomQueries queries) {
         RandomAggregations aggregations = new RandomAggregations(queries.values(), queries);
+        String condition = queries.values().nextOption("must", queries.createQuery(1));
+        String definitions = queries.values().isOneIn(2)
+                ? "{\"page\":" + aggregations.createComposite() + "}"
+                : aggregations.createBucketDetails();
         // With match_all, [after] and [missing_bucket], OpenSearch loses documents. Every document has a uid.
-        return "{\"size\":0,\"query\":{\"bool\":{\"filter\":{\"exists\":{\"field\":\"uid\"}}"
-                + queries.values().nextOption("must", queries.createQuery(1)) + "}},\"aggs\":"
-                + (queries.values().isOneIn(2)
-                        ? "{\"page\":" + aggregations.createComposite() + "}"
-                        : aggregations.createBucketDetails())
-                + "}";
+        String filter = definitions.contains("\"after\"") && definitions.contains("missing_bucket")
+                ? "{\"exists\":{\"field\":\"uid\"}}"
+                : "{\"match_all\":{}}";
+        String query = condition.isEmpty() && filter.contains("match_all") ? filter : "{\"bool\":{\"filter\":" + filter + condition + "}}";
+        return "{\"size\":0,\"query\":" + query + ",\"aggs\":" + definitions + "}";
     }
 
     static String createSortRequest(RandomQueries queries) {

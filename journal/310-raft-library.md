@@ -36,6 +36,7 @@ expire, which Raft tolerates anyway. It forges none. The table still depends on 
 | The match index never decreases | Reading | The leader starts a new term |
 | A removed voter counts its own vote, and stops when it replays its removal | Reading | It sends no vote request; a stored change is only a list of voters; a leader transfers before it is removed |
 | Batches and retained entries are counted, not measured | Reading | A request has about 1 MiB and is not repeated while in flight; the node restarts after 64 MiB of large entries |
+| Two close snapshots move the log head back, and the leader then fails on a lagging follower | An upgrade on real processes ([394](394-check-of-the-controller-and-upgrade.md)) | The node restarts |
 | A transfer to a voter that is removed meanwhile throws | Seeds 1512, 2616 | Any exception reopens the directory |
 
 Time advances by ticks, so a member does not count its own fsync or pause. The store blocks the Raft thread, so a leader with a stalled disk

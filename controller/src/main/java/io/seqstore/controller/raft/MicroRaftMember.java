@@ -157,13 +157,20 @@ public final class MicroRaftMember implements Raft {
     /** A voter that is still in {@code term} has elected no later leader, unless it has lost its vote. */
     @Override
     public CompletableFuture<?> confirmLeadership(long term) {
+        return completedFuture(term)
+                .thenAccept(this::requireLeadership)
+                .thenApply(_ -> getOtherVoters())
+                .thenCompose(others -> waitForStatuses(
+                        others, (others.size() + 1) / 2, Runnable::run, status -> status.term() == term && status.isCurrent()))
+                // A member that has opened its directory again meanwhile is back at the state of its snapshot.
+                .thenRun(() -> requireLeadership(term));
+    }
+
+    private void requireLeadership(long term) {
         MemberStatus ownStatus = publishedStatus;
         if (ownStatus == null || !ownStatus.leader() || ownStatus.term() != term) {
-            return CompletableFuture.failedFuture(createUnavailableError("it does not lead term=" + term));
+            throw createUnavailableError("it does not lead term=" + term);
         }
-        List<NodeAddress> others = getOtherVoters();
-        return waitForStatuses(
-                others, (others.size() + 1) / 2, Runnable::run, status -> status.term() == term && status.isCurrent());
     }
 
     @Override

@@ -199,7 +199,11 @@ public final class ControllerCore {
         // Entries that Raft has applied may still wait in this loop's queue, so the version is read after them.
         return raft.confirmLeadership(leaderTerm)
                 .thenApplyAsync(
-                        _ -> new WireWriter(10).writeVarLong(state.metadata().getVersion()), loop);
+                        _ -> {
+                            requireLeadership(); // Only a former leader can be back at its snapshot.
+                            return new WireWriter(10).writeVarLong(state.metadata().getVersion());
+                        },
+                        loop);
     }
 
     private CompletableFuture<WireWriter> handleVoterChange(NodeAddress sender, WireReader payload) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.storage.io.MemoryDisk;
+import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +56,21 @@ class RaftRestartTest {
         assertThat(secondGateId).isNotEqualTo(firstGateId);
         group.runFor(5_000);
         assertThat(fetchGateId(group)).isEqualTo(secondGateId);
+    }
+
+    /** A member that opens its directory again returns to the state of its snapshot. */
+    @Test
+    void leaderThatFailsDuringAConfirmationConfirmsNothing() {
+        SimulatedGroup group = new SimulatedGroup(1, "a", "b", "c");
+        SimulatedGroup.Member leader = group.waitForLeader();
+        group.commitEntry(8);
+        group.maxDelayMillis = 100;
+        CompletableFuture<?> confirmation = group.confirmLeadership(leader);
+        group.getMachine(leader.name).disk.setFaultHook((operation, _) -> {
+            throw new IOException("injected failure of " + operation);
+        });
+        group.appendEntry(leader, 8);
+        assertThat(group.succeeds(confirmation)).isFalse();
     }
 
     private static long fetchGateId(SimulatedGroup group) {

@@ -1,6 +1,6 @@
 # Checking the new controller, the upgrade and the catalog
 
-A check by a reader who wrote none of this code lost no acknowledged template or document, but found two outages of the controllers, one leak of index names and three wrong answers of filtered aliases.
+A check by a reader who wrote none of this code lost no acknowledged template or document, but found two outages of the controllers, a stale read of the metadata, one leak of index names and three wrong answers of filtered aliases.
 
 ## Promises
 
@@ -30,9 +30,12 @@ acknowledged one was looked up. None was missing, and no read was stale.
 | 6 | An aggregation named `terms` passed the refusal of `min_doc_count: 0`, and listed values outside the filter | The check walks the aggregations |
 | 7 | The filter's terms were highlighted | The coordinator sets `highlight_query` |
 | 8 | The 403 for a point in time named its index, and its id holds index ids that a tenant can guess. So did those for a scroll and `_delete_by_query`. | They name what the request named |
+| 9 | A leader whose disk failed during the confirmation of a read went back to its snapshot, and could answer with that version. Found in the simulation, as a wrong guess about seed 5459. | It must still lead when it answers |
 
 The 24,000 seeds of `RandomizedRaftTest` missed finding 1 because their interval of 16 retains one entry. With 256, it fails within 50 seeds. It showed on real processes only as a
-stack trace in the log of a cluster that was green. The first fix restarted at once, and an entry over 16 MiB then never committed: a leader now commits its entries first.
+stack trace in the log of a cluster that was green. The first fix restarted at once, and an entry over 16 MiB then never committed, since its size caused a snapshot.
+The second let a leader commit its entries first. Seed 5459 showed that such a leader can throw between committing and applying, and then never restart.
+Now the restart is immediate, and only the snapshot for size waits.
 
 ## Upgrades from 0.1.0
 

@@ -67,12 +67,6 @@ public final class MicroRaftMember implements Raft {
                     == store.getLog().getLastEntry().index();
         }
 
-        /** A leader first commits its entries, so that no append fails. One that cannot commit steps down. */
-        boolean needsNewNode() {
-            return store.isTruncationReversed()
-                    && (hasAppliedAllEntries() || !requireNonNull(node).isLeader());
-        }
-
         boolean hasCommitInTerm() {
             return store.getEntryTerm(stateMachine.getAppliedIndex())
                     == store.getLog().term();
@@ -161,7 +155,10 @@ public final class MicroRaftMember implements Raft {
                 .thenAccept(this::requireLeadership)
                 .thenApply(_ -> getOtherVoters())
                 .thenCompose(others -> waitForStatuses(
-                        others, (others.size() + 1) / 2, Runnable::run, status -> status.term() == term && status.isCurrent()))
+                        others,
+                        (others.size() + 1) / 2,
+                        Runnable::run,
+                        status -> status.term() == term && status.isCurrent()))
                 // A member that has opened its directory again meanwhile is back at the state of its snapshot.
                 .thenRun(() -> requireLeadership(term));
     }
@@ -395,12 +392,14 @@ public final class MicroRaftMember implements Raft {
         current.store.flushVote();
         long votersIndex = node.getNode().getCommittedMembers().getLogIndex();
         current.stateMachine.applyVoterChanges(votersIndex);
-        if (current.store.needsSnapshot(current.stateMachine.getAppliedIndex(), votersIndex)
-                || current.needsNewNode()) {
+        // A snapshot can restart the node, so a leader first commits the entries that have made the log large.
+        boolean compactable = !node.isLeader() || current.hasAppliedAllEntries();
+        if (current.store.needsSnapshot(current.stateMachine.getAppliedIndex(), votersIndex, compactable)
+                || current.store.isTruncationReversed()) {
             node.getNode().takeSnapshot();
             if (!node.runTasks()) {
                 return false;
-            } else if (current.store.hasManyLargeEntries() || current.needsNewNode()) {
+            } else if (current.store.hasManyLargeEntries() || current.store.isTruncationReversed()) {
                 // MicroRaft retains a fixed number of compacted entries, whatever their size. A new node retains none.
                 closeSession();
                 loop.execute(this::openDirectory);

@@ -79,10 +79,11 @@ final class MicroRaftStore implements RaftStore {
     }
 
     /** A snapshot bounds the log's size, and is the only record that the change at {@code votersIndex} is committed. */
-    boolean needsSnapshot(long appliedIndex, long votersIndex) {
+    boolean needsSnapshot(long appliedIndex, long votersIndex, boolean compactable) {
         long snapshotIndex = snapshot.lastEntry().index();
         return votersIndex > snapshotIndex
-                || (appliedIndex > snapshotIndex
+                || (compactable
+                        && appliedIndex > snapshotIndex
                         && directory.getFileBytes() > 3L * snapshot.state().length + MIN_COMPACTION_BYTES);
     }
 

@@ -201,7 +201,8 @@ public final class ControllerCore {
                 .thenApplyAsync(
                         _ -> {
                             requireLeadership(); // Only a former leader can be back at its snapshot.
-                            return new WireWriter(10).writeVarLong(state.metadata().getVersion());
+                            return new WireWriter(10)
+                                    .writeVarLong(state.metadata().getVersion());
                         },
                         loop);
     }

@@ -48,6 +48,13 @@ class RandomizedRaftTest {
         assertThat(failures).isEmpty();
     }
 
+    /** In this run, a leader with pending entries takes two close snapshots while a new voter is behind. */
+    @Test
+    void leaderWhoseLogHeadMovesBackAppliesWhatItCommits() {
+        assertThat(new Run(5459, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL).runFaults())
+                .isNotEmpty();
+    }
+
     @Test
     void seedDeterminesTheRun() {
         assertThat(new Run(7, 16).runFaults())

@@ -29,7 +29,8 @@ final class JsonComparison {
                     .orElse(null);
         }
         // A sum beyond the range of a long depends on the order of its terms.
-        double roundingError = Math.abs(expected.asDouble()) > Long.MAX_VALUE ? 4 * Math.ulp(expected.asDouble()) : 1e-9;
+        double roundingError =
+                Math.abs(expected.asDouble()) > Long.MAX_VALUE ? 4 * Math.ulp(expected.asDouble()) : 1e-9;
         double tolerance = path.endsWith("_score") ? 1e-4 : roundingError;
         boolean isEqual = (expected.isDouble() && actual.isDouble())
                 ? Math.abs(expected.asDouble() - actual.asDouble()) <= tolerance

@@ -31,7 +31,9 @@ final class RandomRequests {
         String filter = definitions.contains("\"after\"") && definitions.contains("missing_bucket")
                 ? "{\"exists\":{\"field\":\"uid\"}}"
                 : "{\"match_all\":{}}";
-        String query = condition.isEmpty() && filter.contains("match_all") ? filter : "{\"bool\":{\"filter\":" + filter + condition + "}}";
+        String query = condition.isEmpty() && filter.contains("match_all")
+                ? filter
+                : "{\"bool\":{\"filter\":" + filter + condition + "}}";
         return "{\"size\":0,\"query\":" + query + ",\"aggs\":" + definitions + "}";
     }
 

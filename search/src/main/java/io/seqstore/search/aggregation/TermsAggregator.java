@@ -85,9 +85,12 @@ final class TermsAggregator extends BucketAggregator {
     /** Without sub-aggregations, counts by ordinal and translates each ordinal once. */
     @Override
     public void collectSegment(SegmentMatches matches) throws IOException {
-        if (!isCountOnly()
-                || !source.getType().isBinary()
-                || matches.getKnownCount() < column.getOrdinalCount() / 128) {
+        boolean usesManyOrdinals =
+                source.getType().isBinary() && matches.getKnownCount() >= column.getOrdinalCount() / 128;
+        if (!isCountOnly() || !usesManyOrdinals) {
+            if (usesManyOrdinals && column.getOrdinalCount() > MIN_EAGER_KEY_COUNT) {
+                translateOrdinals(matches);
+            }
             matches.forEachBatch(this::collectBatch);
             if (dictionary.getSize() > firstDeferredKey) {
                 context.reserveBytes(matches.getSegment().reader().maxDoc() / Byte.SIZE);
@@ -104,7 +107,18 @@ final class TermsAggregator extends BucketAggregator {
             }
             return;
         }
-        int[] counts = keysByOrdinal; // All zero, and not needed for translation on this path.
+        int[] counts = countOrdinals(matches);
+        int ordinalCount = column.getOrdinalCount();
+        for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
+            if (counts[ordinal] > 0) {
+                countTerm(column.lookUpOrdinal(ordinal), counts[ordinal]);
+            }
+        }
+    }
+
+    /** Returns {@link #keysByOrdinal}, which must be all zero, with the number of matching values of each ordinal. */
+    private int[] countOrdinals(SegmentMatches matches) throws IOException {
+        int[] counts = keysByOrdinal;
         matches.forEachBatch(batch -> {
             int valueCount = column.readValues(batch);
             long[] ordinals = column.values;
@@ -112,12 +126,22 @@ final class TermsAggregator extends BucketAggregator {
                 counts[(int) ordinals[index]]++;
             }
         });
+        return counts;
+    }
+
+    /** Reads the matching terms in ordinal order. In document order each would need a seek in the term dictionary. */
+    private void translateOrdinals(SegmentMatches matches) throws IOException {
+        int[] counts = countOrdinals(matches);
         int ordinalCount = column.getOrdinalCount();
         for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
             if (counts[ordinal] > 0) {
-                countTerm(column.lookUpOrdinal(ordinal), counts[ordinal]);
+                keysByOrdinal[ordinal] = translateOrdinal(ordinal) + 1;
             }
         }
+    }
+
+    private int translateOrdinal(int ordinal) throws IOException {
+        return applyKeyFilters(dictionary.addBytes(column.lookUpOrdinal(ordinal)));
     }
 
     private void countTerm(BytesRef term, int documentCount) {
@@ -201,7 +225,7 @@ final class TermsAggregator extends BucketAggregator {
         }
         int ordinal = (int) value;
         if (keysByOrdinal[ordinal] == 0) {
-            keysByOrdinal[ordinal] = applyKeyFilters(dictionary.addBytes(column.lookUpOrdinal(ordinal))) + 1;
+            keysByOrdinal[ordinal] = translateOrdinal(ordinal) + 1;
         }
         return keysByOrdinal[ordinal] - 1;
     }

@@ -145,7 +145,7 @@ public final class SearchField {
     }
 
     /** For TEXT and KEYWORD: prefix, wildcard, regexp and fuzzy queries. {@code automaton} is deterministic, over code points. */
-    public MultiTermQuery newAutomatonQuery(Automaton automaton) {
+    public AutomatonQuery newAutomatonQuery(Automaton automaton) {
         return new AutomatonQuery(
                 new Term(getSearchableName()), keyedTerms == null ? automaton : keyedTerms.addPrefix(automaton));
     }

@@ -8,6 +8,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.ViewFields;
+import io.seqstore.search.index.segment.CachedPatternQuery;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
@@ -280,6 +282,7 @@ public final class FieldQueries {
                             + "] which is of type [" + field.getMapping().typeName() + "]");
         }
         context.reserveBytes(AUTOMATON_STATE_BYTES * automaton.getNumStates());
-        return new BudgetedTermsQuery(field.newAutomatonQuery(automaton), context);
+        AutomatonQuery pattern = field.newAutomatonQuery(automaton);
+        return new CachedPatternQuery(pattern, new BudgetedTermsQuery(pattern, context));
     }
 }

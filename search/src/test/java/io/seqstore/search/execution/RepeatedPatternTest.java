@@ -1,0 +1,68 @@
+package io.seqstore.search.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.query.sort.Hit;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** Repeated patterns use cached matches, and must equal a full scan for any field, range and deletions. */
+class RepeatedPatternTest extends LocalSearchTestBase {
+    private final Random random = new Random(1);
+    private final NavigableMap<Integer, List<String>> termsById = new TreeMap<>();
+
+    @Test
+    void matchesMovingRangesWhileDocumentsAreAddedAndDeleted() throws IOException {
+        TestIndex shard = addShard();
+        int documentCount = 0;
+        for (int round = 0; round < 5; round++) {
+            for (int remaining = 3000; remaining > 0; remaining--) {
+                int id = documentCount++;
+                List<String> terms = List.of("t" + random.nextInt(5000), "t" + random.nextInt(50));
+                termsById.put(id, terms);
+                shard.index(
+                        "id-" + id,
+                        "{\"id\":%d,\"field0\":\"%s\",\"field1\":\"%s\"}"
+                                .formatted(id, terms.getFirst(), terms.getLast()));
+            }
+            for (int remaining = 200 * round; remaining > 0; remaining--) {
+                int id = random.nextInt(documentCount);
+                termsById.remove(id);
+                shard.delete("id-" + id);
+            }
+            for (String pattern : List.of("*12*", "*21*", "*12", "t1*", "t*", "*499?", "*absent*")) {
+                checkPattern(0, pattern, random.nextInt(documentCount));
+                checkPattern(1, pattern, random.nextInt(documentCount));
+            }
+        }
+    }
+
+    private void checkPattern(int fieldIndex, String pattern, int firstId) throws IOException {
+        Pattern regex = Pattern.compile(pattern.replace("*", ".*").replace('?', '.'));
+        List<Integer> expectedIds = termsById.tailMap(firstId, true).descendingKeySet().stream()
+                .filter(id -> regex.matcher(termsById.get(id).get(fieldIndex)).matches())
+                .toList();
+        String wildcard = "{'wildcard':{'field%d':{'value':'%s','boost':2}}}".formatted(fieldIndex, pattern);
+        String range = "{'range':{'id':{'gte':" + firstId + "}}}";
+        String query = "{'bool':{'must':" + wildcard + ",'filter':" + range + "}}";
+
+        QueryResult newest = runSearch("{'sort':{'id':'desc'},'track_total_hits':true,'query':" + query + "}");
+        assertThat(newest.getTotalHits()).as(query).isEqualTo(expectedIds.size());
+        assertThat(newest.getHits())
+                .extracting(hit -> (int) hit.sortValues()[0].number())
+                .isEqualTo(expectedIds.stream().limit(10).toList());
+        assertThat(runSearch("{'query':" + query + "}").getHits())
+                .extracting(Hit::score)
+                .isEqualTo(expectedIds.stream().limit(10).map(_ -> 2f).toList());
+        assertThat(runSearch("{'size':0,'track_total_hits':true,'query':{'bool':{'must_not':" + wildcard + ",'filter':"
+                                + range + "}}}")
+                        .getTotalHits())
+                .isEqualTo(termsById.tailMap(firstId, true).size() - expectedIds.size());
+    }
+}

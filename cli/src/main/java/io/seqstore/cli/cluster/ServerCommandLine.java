@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the command line that runs one node on the current JVM's runtime. */
 final class ServerCommandLine {
+    /** The {@code -Xms} of {@code jvm-server.options}. */
+    private static final long DEFAULT_INITIAL_HEAP_MEBIBYTES = 192;
+
+    private static final long MAX_INITIAL_HEAP_MEBIBYTES = 512;
+
     static final String CURRENT_CLASS_PATH = System.getProperty("java.class.path");
 
     private ServerCommandLine() {}
@@ -36,14 +41,25 @@ final class ServerCommandLine {
         if (cacheFile != null && FileLookups.exists(cacheFile)) {
             jvmOptions.addAll(List.of("-XX:AOTCache=" + cacheFile, "-XX:+VerifySharedSpaces"));
         }
-        jvmOptions.add(
-                options.heap() == null ? "-XX:MaxRAMPercentage=" + 50.0 / nodes.size() : "-Xmx" + options.heap());
+        jvmOptions.addAll(buildHeapOptions(options.heap(), nodes.size()));
         options.jvmOptions().forEach(option -> jvmOptions.add(substituteName(option, node)));
         command.addAll(buildJavaCommand(jvmOptions, classPath));
         command.addAll(List.of("io.seqstore.cli.Main", "server"));
         buildSettings(node, nodes, options)
                 .forEach((key, value) -> command.addAll(List.of("--setting", key + "=" + substituteName(value, node))));
         return command;
+    }
+
+    /** The initial size is a quarter of {@code heap} within bounds, as in {@code bin/seqstore}. */
+    static List<String> buildHeapOptions(@Nullable String heap, int processCount) {
+        if (heap == null) {
+            return List.of("-XX:MaxRAMPercentage=" + 50.0 / processCount);
+        }
+        long unitMebibytes = Character.toLowerCase(heap.charAt(heap.length() - 1)) == 'g' ? 1024 : 1;
+        long initialMebibytes = Long.parseLong(heap.substring(0, heap.length() - 1)) * unitMebibytes / 4;
+        return initialMebibytes <= DEFAULT_INITIAL_HEAP_MEBIBYTES
+                ? List.of("-Xmx" + heap)
+                : List.of("-Xmx" + heap, "-Xms" + Math.min(initialMebibytes, MAX_INITIAL_HEAP_MEBIBYTES) + "m");
     }
 
     /** Returns the command of a server JVM, up to its main class. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +45,20 @@ class DistributionIT {
         assertThat(CommandResult.runCommand(command).requireStatus(1))
                 .contains("unknown setting")
                 .doesNotContain(cachedClassLine, "[warning]");
+    }
+
+    @Test
+    void launcherDerivesTheInitialHeapFromTheMaximum(@TempDir Path directory) throws Exception {
+        String launcher = unpackLauncher(directory);
+        Map<String, Integer> initialMebibytesByOptions = Map.of(
+                "", 192, "-Xmx4g -Xmx256m", 192, "-Xmx1024M", 256, "-Xmx4g", 512, "-Xms64m -Xmx4g", 64);
+        for (var entry : initialMebibytesByOptions.entrySet()) {
+            String variable = "SEQSTORE_JAVA_OPTS=" + entry.getKey() + " -XX:+PrintCommandLineFlags -version";
+            assertThat(CommandResult.runCommand(List.of("env", variable, launcher, "server"))
+                            .requireStatus(0))
+                    .as(variable)
+                    .contains("-XX:InitialHeapSize=" + (entry.getValue() << 20) + " ");
+        }
     }
 
     /** Returns the path of {@code bin/seqstore}. */

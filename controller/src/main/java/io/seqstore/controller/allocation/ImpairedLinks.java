@@ -36,26 +36,39 @@ public final class ImpairedLinks {
                 .map(NodeMetadata::name)
                 .collect(Collectors.toSet());
         reportsByNode.keySet().retainAll(liveNodes);
-        Set<Set<String>> links = new HashSet<>();
-        reportsByNode.forEach((nodeName, reports) -> reports.confirmedPeers().stream()
-                .filter(peer -> liveNodes.contains(peer) && !peer.equals(nodeName))
-                .forEach(peer -> links.add(Set.of(nodeName, peer))));
+        Set<Set<String>> links = collectLinks(Reports::confirmedPeers, liveNodes);
+        // The links of one fault are confirmed in different rounds, and the first alone does not tell its ends apart.
+        Map<String, Long> reportedCounts = countLinks(collectLinks(Reports::latestPeers, liveNodes));
         Set<String> responsibleNodes = new HashSet<>();
         while (!links.isEmpty()) {
-            String nodeName = findNodeWithMostLinks(links, metadata);
+            String nodeName = findNodeWithMostLinks(links, reportedCounts, metadata);
             responsibleNodes.add(nodeName);
             links.removeIf(link -> link.contains(nodeName));
         }
         return 2 * responsibleNodes.size() < liveNodes.size() ? responsibleNodes : Set.of();
     }
 
-    private static String findNodeWithMostLinks(Set<Set<String>> links, ClusterMetadata metadata) {
-        Map<String, Long> linkCounts = links.stream()
+    private Set<Set<String>> collectLinks(Function<Reports, Set<String>> getPeers, Set<String> liveNodes) {
+        Set<Set<String>> links = new HashSet<>();
+        reportsByNode.forEach((nodeName, reports) -> getPeers.apply(reports).stream()
+                .filter(peer -> liveNodes.contains(peer) && !peer.equals(nodeName))
+                .forEach(peer -> links.add(Set.of(nodeName, peer))));
+        return links;
+    }
+
+    private static Map<String, Long> countLinks(Set<Set<String>> links) {
+        return links.stream()
                 .flatMap(Set::stream)
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    }
+
+    private static String findNodeWithMostLinks(
+            Set<Set<String>> links, Map<String, Long> reportedCounts, ClusterMetadata metadata) {
+        Map<String, Long> linkCounts = countLinks(links);
         return Collections.max(
                 linkCounts.keySet(),
                 Comparator.comparing((String nodeName) -> linkCounts.getOrDefault(nodeName, 0L))
+                        .thenComparing(nodeName -> reportedCounts.getOrDefault(nodeName, 0L))
                         .thenComparing(nodeName -> metadata.getNode(nodeName).linksImpaired())
                         .thenComparing(Comparator.naturalOrder()));
     }

@@ -140,6 +140,16 @@ class AllocationTest {
     }
 
     @Test
+    void firstConfirmedLinkIsAttributedToTheEndWithOtherReportedLinks() {
+        RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        for (String reporter : List.of("n3", "n3", "n1")) {
+            scheduler.recordUsage(reporter, new NodeUsage(0, false, Map.of(), Set.of("n0")));
+        }
+        assertThat(scheduler.planRound(createSmallCluster().getMetadata(), 0))
+                .containsExactly(new Command.SetLinksImpaired("n0", true));
+    }
+
+    @Test
     void uniformlySlowNetworkExcludesNoNode() {
         ClusterMetadata metadata = createSmallCluster().getMetadata();
         Set<String> names = metadata.getNodes().stream().map(NodeMetadata::name).collect(Collectors.toSet());

@@ -31,6 +31,7 @@ acknowledged one was looked up. None was missing, and no read was stale.
 | 7 | The filter's terms were highlighted | The coordinator sets `highlight_query` |
 | 8 | The 403 for a point in time named its index, and its id holds index ids that a tenant can guess. So did those for a scroll and `_delete_by_query`. | They name what the request named |
 | 9 | A leader whose disk failed during the confirmation of a read went back to its snapshot, and could answer with that version. Found in the simulation, as a wrong guess about seed 5459. | It must still lead when it answers |
+| 10 | A spare controller of 0.1.0, never a voter, could be converted as current in term 0, and then could not be added | It is converted as replaced |
 
 The 24,000 seeds of `RandomizedRaftTest` missed finding 1 because their interval of 16 retains one entry. With 256, it fails within 50 seeds. It showed on real processes only as a
 stack trace in the log of a cluster that was green. The first fix restarted at once, and an entry over 16 MiB then never committed, since its size caused a snapshot.

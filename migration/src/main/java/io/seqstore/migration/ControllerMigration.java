@@ -100,7 +100,8 @@ public final class ControllerMigration {
     }
 
     DirectoryState classifyDirectory(RatisDirectory source) throws IOException {
-        if (!source.getDefects().isEmpty() || !hasOriginalMarker()) {
+        // A controller that was never a voter has no term, and learns one only by rejoining.
+        if (source.getTerm() == 0 || !source.getDefects().isEmpty() || !hasOriginalMarker()) {
             return DirectoryState.REPLACED;
         }
         var progress = new WireReader(disk.exists(oldProgressPath) ? Files.readAllBytes(oldProgressPath) : new byte[0]);

@@ -133,6 +133,17 @@ class ControllerMigrationTest {
         assertThat(progress.readRecord()).isNull();
     }
 
+    /** As a current member it would never learn a term, which it needs to be added. */
+    @Test
+    void controllerThatWasNeverAVoterRejoins() throws IOException {
+        recordFingerprint("node-2");
+        Path directory = root.resolve("node-2/controller");
+        var disk = new LocalDisk();
+        disk.deleteRecursively(directory.resolve("00000000-0000-0000-0000-000000000001"));
+        assertThat(createMigration("node-2").classifyDirectory(RatisDirectory.read(disk, directory)))
+                .isEqualTo(DirectoryState.REPLACED);
+    }
+
     @Test
     void completesAfterAFailureOfAnyFileOperation() throws IOException {
         createMigration("node-2").migrateDirectory(List.of());

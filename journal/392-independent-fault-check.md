@@ -25,12 +25,28 @@ Every history that reached its end passed the checker. Salvage and forced promot
 
 | Fault | Cause | Fix | Other options |
 |---|---|---|---|
-| A restored copy directory beside a current log counted as proven | The evidence is a log position, and nothing tied the copies to the log. A manifest below the log's first position is normal for an idle copy. | `control` stores each copy's manifest position at every trim. | Writing `control` at each flush would also cover a file copy between two trims, for two more fsyncs per flush. |
+| A restored copy directory beside a current log counted as proven | The evidence is a log position, and nothing tied the copies to the log. A manifest below the log's first position is normal for an idle copy. | `control` stores each copy's manifest position at every trim. | It missed changes between two trims; see the next section. |
 | One get ended the eligibility | Under load a write is in flight when a node stops. A get of that document waited 2 s for a checkpoint. | With eligible copies, the primary's get returns the stable version if no write above the checkpoint was acknowledged. | Pausing writes to a stopping node helps only after SIGTERM, and races with its exit. Keeping the eligibility while the primary itself stops missed the run with 6 s between the stops. |
 | Writes got 429 under green health with one full disk | The flood stage traveled in the usage report, every 5 s, and writes wait 5 s for it. Only the simulator asked for an early report. | A node reports at each heartbeat while the metadata differs from its state. | |
 | A node exited at start on a full disk | Recovery appends an end marker and writes segments. | It skips both where there is no space. | Waiting for space would keep the node from deleting indices. |
 | One full disk and one reboot left no quorum | A rebooted controller needs the status of all others, and one that could not rewrite its log gave none. | It reports the log that it read, as unverified. | |
 | Two full disks got no extra copy | A full copy that the minimum kept in sync counted as writable, and the rebalancer skips shards with a recovering copy. | Such a copy does not count, and is the first surplus copy. | |
+
+## A directory from before a file copy or a re-creation
+
+The first fix assumed that an untrimmed log brings any older manifest up to date. A file copy and a creation change a copy without
+records. `RestoredDirectoryTest` restored the earlier directory, and recovery accepted it after a file copy, after a re-creation, and
+after a re-creation and a trim, since a copy that had never flushed had no entry in `control`.
+
+| Option | Result |
+|---|---|
+| Write `control` at each flush, or only at these two changes | Not enough: on an idle node the old and the new manifest have the same position. A crash between the manifest and `control` also leaves no trace. |
+| A record before the manifest that invalidates older ones | A crash between the two would mark the intact old copy as corrupt. |
+| **A record that only advances the position, the manifest, then a record with the manifest's position** | Chosen. It costs up to two log fsyncs per creation or file copy, and none per write or flush. |
+
+A crash can still fall between the manifest and its record, so a recovered copy repeats the record before its first append. A deleted
+copy needs no record: the log replays it up to its deletion until a trim, and a `control` that omits a shard rejects its manifests below
+`firstPosition`. Keeping the entries of deleted shards would grow `control` with every rollover.
 
 ## What remains
 

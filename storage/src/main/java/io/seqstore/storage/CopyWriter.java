@@ -101,14 +101,16 @@ final class CopyWriter implements Closeable {
                     -1,
                     descriptor.termRanges());
             FaultPoints.hit("file_copy.before_manifest");
+            long walPosition = BaseRecord.allocatePosition(context.wal, log.getShardId());
             writeManifest(new Manifest(
-                    state, context.wal.getAppendedPosition(), descriptor.liveDocumentCount(), files, List.of()));
+                    state, walPosition, descriptor.liveDocumentCount(), files, List.of()));
             FaultPoints.hit("file_copy.after_manifest");
             List<DataFile> oldFiles = history.getFiles().getFiles();
             appender.close();
             appender = createAppender(files);
             log.loadManifest(manifest);
             guard.getReclaimer().retireFiles(oldFiles, true);
+            context.wal.commitThrough(log.appendBaseRecord());
         });
     }
 

@@ -29,7 +29,7 @@ final class LoggedState {
 
     private static final int BATCH_RECORD = 1;
     private static final int VOID_RECORD = 2;
-    private static final int STATE_RECORD = 3;
+    private static final int STATE_RECORD = 3; // BaseRecord.TYPE is 4.
 
     /** What a flush must persist. */
     record FlushPoint(
@@ -48,6 +48,10 @@ final class LoggedState {
     private long reconciledTerm;
     private long maxSeqNo;
     private long lastRecordEndPosition;
+
+    /** The position of the loaded manifest, until a {@link BaseRecord} names it. */
+    private long unloggedBasePosition;
+
     private volatile long globalCheckpoint;
     private volatile long retentionFloor;
 
@@ -69,6 +73,7 @@ final class LoggedState {
     /** Replaces the state, the tail and the stable history. */
     synchronized void loadManifest(Manifest manifest) {
         CopyState state = manifest.state();
+        unloggedBasePosition = manifest.walPosition();
         history.resetContent(manifest.files(), manifest.liveDocumentCount());
         historyId = state.historyId();
         term = state.term();
@@ -80,6 +85,13 @@ final class LoggedState {
         tail = new BatchTail();
         manifest.tailBatches().forEach(tail::addBatch);
         repair = new PredecessorRepair(globalCheckpoint, this::findVersion);
+    }
+
+    /** Appends the {@link BaseRecord} of the loaded manifest, and returns its end position. */
+    synchronized long appendBaseRecord() {
+        long endPosition = BaseRecord.appendRecord(wal, shardId, unloggedBasePosition);
+        unloggedBasePosition = NO_POSITION;
+        return endPosition;
     }
 
     ShardId getShardId() {
@@ -221,6 +233,10 @@ final class LoggedState {
     }
 
     private long appendRecord(int type, byte[] buffer, int offset, int length) {
+        if (unloggedBasePosition != NO_POSITION) {
+            // The previous process may have crashed between the manifest and its record.
+            appendBaseRecord();
+        }
         pinPosition(wal.getAppendedPosition());
         lastRecordEndPosition = wal.appendRecord(new WalRecord(shardId, type, buffer, offset, length));
         return lastRecordEndPosition;

@@ -87,14 +87,19 @@ public final class NodeStorage implements CopyStorage, Closeable {
     @Override
     public StoredCopy createCopy(ShardId shardId, CopyState state) throws IOException {
         deleteCopy(shardId);
-        // The position excludes the records of an earlier copy of the same shard.
-        Manifest manifest = new Manifest(state, context.wal.getAppendedPosition(), 0, FileSet.EMPTY, List.of());
         CopyDirectory directory = directories.resolveDirectory(shardId);
         directory.disk().createDirectories(directory.path());
-        context.wal.commitThrough(manifest.walPosition());
+        // A trim that passes the manifest's position must already list the shard.
+        context.wal.recordFlush(shardId, context.wal.getAppendedPosition());
+        // The position excludes the records of an earlier copy of the same shard.
+        long walPosition = BaseRecord.allocatePosition(context.wal, shardId);
+        Manifest manifest = new Manifest(state, walPosition, 0, FileSet.EMPTY, List.of());
+        context.wal.commitThrough(walPosition);
         manifest.writeFile(directory);
+        context.wal.recordFlush(shardId, walPosition);
         StoredCopy copy = new StoredCopy(shardId, directory, context, manifest);
         copies.put(shardId, copy);
+        context.wal.commitThrough(copy.log.appendBaseRecord());
         return copy;
     }
 

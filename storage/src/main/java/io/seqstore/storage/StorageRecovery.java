@@ -80,6 +80,10 @@ final class StorageRecovery implements WalVisitor {
 
     @Override
     public void onRecord(WalRecord record, long endPosition) throws IOException {
+        if (record.type() == BaseRecord.TYPE) {
+            checkBasePosition(record.shardId(), BaseRecord.readManifestPosition(record));
+            return;
+        }
         applyIfUnflushed(record.shardId(), endPosition, copy -> {
             copy.log.replayRecord(record, endPosition);
             long unwrittenBytes = copy.stableHistory.getUnwrittenHeapBytes();
@@ -105,13 +109,29 @@ final class StorageRecovery implements WalVisitor {
         return List.copyOf(recordRanges.values());
     }
 
+    private void checkBasePosition(ShardId shardId, long basePosition) throws IOException {
+        if (basePosition > 0) {
+            // The shard's directory may be absent now, and be restored after the record is trimmed.
+            context.wal.recordFlush(shardId, basePosition);
+        }
+        applyIfManifestPrecedes(shardId, basePosition, copy -> {
+            throw new CorruptDataException(copy.getDirectory()
+                    + " is older than the write-ahead log: its manifest has walPosition="
+                    + manifestPositions.get(shardId) + ", expected at least " + basePosition);
+        });
+    }
+
     private void applyIfUnflushed(ShardId shardId, long endPosition, CopyAction action) throws IOException {
         recordRanges.merge(
                 shardId,
                 new RecordRange(shardId, endPosition - 1, endPosition),
                 (earlier, later) -> new RecordRange(shardId, earlier.startPosition(), endPosition));
+        applyIfManifestPrecedes(shardId, endPosition, action);
+    }
+
+    private void applyIfManifestPrecedes(ShardId shardId, long position, CopyAction action) throws IOException {
         StoredCopy copy = copies.get(shardId);
-        if (copy == null || endPosition <= requireNonNull(manifestPositions.get(shardId))) {
+        if (copy == null || position <= requireNonNull(manifestPositions.get(shardId))) {
             return;
         }
         try {

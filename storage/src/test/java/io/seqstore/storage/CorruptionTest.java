@@ -76,12 +76,10 @@ class CorruptionTest {
     void corruptRecordFailsOnlyItsCopyWhichCanBeRebuilt() throws IOException {
         TestStorage test = new TestStorage(3);
         ShardId otherShardId = new ShardId(1, 1);
-        new CopyModel()
-                .writeStableBatches(
-                        test.storage,
-                        test.storage.createCopy(otherShardId, CopyModel.createEmptyState()),
-                        1,
-                        test.random);
+        StoredCopy otherCopy = test.storage.createCopy(otherShardId, CopyModel.createEmptyState());
+        // Trims the records of the creations, so that the log starts with a batch of otherCopy.
+        test.storage.flushAll();
+        new CopyModel().writeStableBatches(test.storage, otherCopy, 1, test.random);
         test.writeStableBatches(3);
         test.disk.corruptByte(test.findFiles(".wal").getFirst(), 80);
 

@@ -39,6 +39,7 @@ final class WalDirectory {
 
     private volatile List<RetainedFile> retainedFiles = List.of();
     private final Map<ShardId, Long> flushedPositions = new ConcurrentSkipListMap<>();
+    private long unlistedPosition;
 
     /** Creates the log in {@code newFormat} if it is absent, unless that is null. */
     WalDirectory(Disk disk, Path directory, @Nullable WalFormat newFormat) throws IOException {
@@ -57,6 +58,7 @@ final class WalDirectory {
             firstPosition = reader.readLong();
             retainedFiles = reader.readList(RetainedFile::readFrom);
             if (reader.hasRemaining()) { // Version 1 ends here.
+                unlistedPosition = firstPosition;
                 reader.readList(fields -> Map.entry(fields.readShardId(), fields.readLong()))
                         .forEach(entry -> flushedPositions.put(entry.getKey(), entry.getValue()));
             }
@@ -91,6 +93,11 @@ final class WalDirectory {
 
     Map<ShardId, Long> getFlushedPositions() {
         return flushedPositions;
+    }
+
+    /** Returns the lowest manifest position of a copy that was created after the control file was written, so is not listed. */
+    long getUnlistedPosition() {
+        return unlistedPosition;
     }
 
     /** Replays all files and returns the end position of the log. */

@@ -224,12 +224,12 @@ public final class WriteAheadLog implements Closeable {
 
     /** Has each later {@link #trimTo} store that the shard's copy has a durable manifest at {@code position}. */
     public void recordFlush(ShardId shardId, long position) {
-        directory.getFlushedPositions().put(shardId, position);
+        directory.getFlushedPositions().merge(shardId, position, Math::max);
     }
 
     /** Returns the position through which the log may have released the records of the shard's copy. */
     public long getFlushedPosition(ShardId shardId) {
-        return directory.getFlushedPositions().getOrDefault(shardId, 0L);
+        return directory.getFlushedPositions().getOrDefault(shardId, directory.getUnlistedPosition());
     }
 
     /** Forgets the flushed position of a copy that is durably deleted. */

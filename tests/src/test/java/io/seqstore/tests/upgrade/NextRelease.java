@@ -25,29 +25,28 @@ public final class NextRelease {
 
     /** Returns the class path of the build. */
     public static String compileBuild(Path directory) throws IOException {
-        String classPath = System.getProperty("java.class.path");
-        List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", directory.toString()));
-        arguments.add(patchSource(
+        List<String> sourcePaths = new ArrayList<>();
+        sourcePaths.add(patchSource(
                 directory,
                 "common/Release",
                 "CURRENT = new Release(\"" + Release.CURRENT.version() + "\", 1, 1)",
                 "CURRENT = new Release(\"" + RELEASE.version() + "\", 1, 2)"));
-        arguments.add(patchSource(directory, "controller/allocation/NodeSelector", " * 31L", " * 37L"));
-        arguments.add(patchSource(
+        sourcePaths.add(patchTieBreakSeed(directory));
+        sourcePaths.add(patchSource(
                 directory,
                 "common/metadata/IndexSettings",
                 " ALL = List.of(",
                 " ALL = List.of(Setting.ofDuration(\"" + SETTING_KEY + "\", \"-1\"),",
                 "FEATURE_LEVELS = Map.of()",
                 "FEATURE_LEVELS = Map.of(\"" + SETTING_KEY + "\", 2)"));
-        arguments.add(patchSource(
+        sourcePaths.add(patchSource(
                 directory,
                 "replication/message/ShardMessage",
                 "reader.readRecord(ShardMessage::readFields)",
                 "reader.readRecord(fields -> " + NEW_CODE + ".readMessageField(readFields(fields), fields))",
                 "PayloadCodec.writePayload(payload, writer);",
                 "PayloadCodec.writePayload(payload, writer); " + NEW_CODE + ".writeMessageField(writer);"));
-        arguments.add(patchSource(
+        sourcePaths.add(patchSource(
                 directory,
                 "storage/io/FileFormat",
                 "writeAtomically(path, encodeContent(bodyEncoder))",
@@ -56,11 +55,27 @@ public final class NextRelease {
                 "decodeContent(byte[] bytes, Path path) throws IOException {",
                 "decodeContent(byte[] bytes, Path path) throws IOException { bytes = " + NEW_CODE
                         + ".decodeManifest(bytes);"));
-        arguments.add(patchSource(
+        sourcePaths.add(patchSource(
                 directory,
                 "node/FeatureLevelTracker",
                 "this.file = file;",
                 "this.file = file; " + NEW_CODE + ".setDirectoryLevel(file::getLevel);"));
+        return compileSources(directory, sourcePaths);
+    }
+
+    /** Returns the class path of a build that differs only in its placement rule. */
+    static String compilePlacementChange(Path directory) throws IOException {
+        return compileSources(directory, List.of(patchTieBreakSeed(directory)));
+    }
+
+    private static String patchTieBreakSeed(Path directory) throws IOException {
+        return patchSource(directory, "controller/allocation/NodeSelector", " * 31L", " * 37L");
+    }
+
+    private static String compileSources(Path directory, List<String> sourcePaths) {
+        String classPath = System.getProperty("java.class.path");
+        List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", directory.toString()));
+        arguments.addAll(sourcePaths);
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new)))
                 .as("the exit status of the compiler")
                 .isZero();

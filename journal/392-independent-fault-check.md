@@ -62,3 +62,9 @@ Each row's test was run with the servers of 0.1.0. Three failed there before the
 (snapshot of a deleted index) and a parameter (salvage) that the release lacks. The replacement for the first also failed on the new
 build, which is how the late report was found. The first unit test for the restored directory passed without the fix, because its
 setup marked the copy as corrupt for another reason.
+
+The base records shifted the simulator's random draws, and two tests of `LazyCheckpointScenarioTest` failed. Without the records they failed for
+22 and 9 of 40 seeds. One counted a random delivery delay of up to 20 ms in a limit of 15 ms. The other wrote every 157 ms, although a deadline
+of 200 ms on a clock with 50 ms ticks can expire after 150 ms. Waiting one more tick would use up the slack of the 1 s in which a checkpoint is persisted.
+
+`PlacementChangeIT` changes only the placement's tie-break seed, so it also runs on 0.1.0, which `RollingUpgradeIT` cannot.

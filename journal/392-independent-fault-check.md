@@ -67,4 +67,5 @@ The base records shifted the simulator's random draws, and two tests of `LazyChe
 22 and 9 of 40 seeds. One counted a random delivery delay of up to 20 ms in a limit of 15 ms. The other wrote every 157 ms, although a deadline
 of 200 ms on a clock with 50 ms ticks can expire after 150 ms. Waiting one more tick would use up the slack of the 1 s in which a checkpoint is persisted.
 
-`PlacementChangeIT` changes only the placement's tie-break seed, so it also runs on 0.1.0, which `RollingUpgradeIT` cannot.
+`PlacementChangeIT` changes only the placement's tie-break seed, so it also runs on 0.1.0, which `RollingUpgradeIT` cannot. There, all three copies of
+4 of 24 shards deleted their files, and health stayed red after the data node's restart.

@@ -102,8 +102,7 @@ final class CopyWriter implements Closeable {
                     descriptor.termRanges());
             FaultPoints.hit("file_copy.before_manifest");
             long walPosition = BaseRecord.allocatePosition(context.wal, log.getShardId());
-            writeManifest(new Manifest(
-                    state, walPosition, descriptor.liveDocumentCount(), files, List.of()));
+            writeManifest(new Manifest(state, walPosition, descriptor.liveDocumentCount(), files, List.of()));
             FaultPoints.hit("file_copy.after_manifest");
             List<DataFile> oldFiles = history.getFiles().getFiles();
             appender.close();

@@ -25,8 +25,10 @@ class PlacementChangeIT {
     @Test
     void keepsEveryCopyWhenControllersRestartWithAnotherTieBreakSeed(@TempDir Path buildDirectory) throws Exception {
         String patchedBuild = NextRelease.compilePlacementChange(buildDirectory);
-        try (TestCluster cluster =
-                TestCluster.builder(6).withRackCount(3).withDedicatedControllers().start()) {
+        try (TestCluster cluster = TestCluster.builder(6)
+                .withRackCount(3)
+                .withDedicatedControllers()
+                .start()) {
             addIndex(cluster);
             for (String controller : List.of("controller-1", "controller-2", "controller-3")) {
                 cluster.stopNodes(controller);
@@ -39,10 +41,10 @@ class PlacementChangeIT {
             cluster.waitForGreen();
 
             for (String index : indices) {
-                    assertThat(listIdsOfAllCopies(cluster, index))
-                            .as("the documents on all copies of %s", index)
-                            .hasSize(COPY_COUNT * DOCUMENT_COUNT)
-                            .hasSameElementsAs(IDS);
+                assertThat(listIdsOfAllCopies(cluster, index))
+                        .as("the documents on all copies of %s", index)
+                        .hasSize(COPY_COUNT * DOCUMENT_COUNT)
+                        .hasSameElementsAs(IDS);
             }
         }
     }
@@ -56,8 +58,9 @@ class PlacementChangeIT {
         cluster.waitForGreen();
         StringBuilder body = new StringBuilder();
         IDS.forEach(id -> body.append("{\"index\":{\"_id\":\"" + id + "\"}}\n{\"a\":1}\n"));
-        JsonNode bulk =
-                cluster.getClient().post("/" + index + "/_bulk", body.toString()).requireSuccess();
+        JsonNode bulk = cluster.getClient()
+                .post("/" + index + "/_bulk", body.toString())
+                .requireSuccess();
         assertThat(bulk.required("errors").asBoolean()).as(bulk::toString).isFalse();
     }
 

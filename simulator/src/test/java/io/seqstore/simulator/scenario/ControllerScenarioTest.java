@@ -66,6 +66,8 @@ class ControllerScenarioTest extends Scenario {
                 .toList();
         ControllerMachine lagging = followers.get(0);
         ControllerMachine erased = followers.get(1);
+        // Its own node must have witnessed nothing that its log lacks.
+        scheduler.runFor(2_000);
         lagging.killProcess();
         requestHandoff(replicaA);
         assertThat(getShard().primaryNode()).isEqualTo(replicaA.getName());
@@ -73,11 +75,15 @@ class ControllerScenarioTest extends Scenario {
         leader.killProcess();
         erased.replaceDisk(false);
         network.reassignAddress(leader.getName(), lagging.getName());
+        // A witness from a node, also in a message that is still under way, would prevent the election too.
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
+        scheduler.runFor(2_000);
         lagging.startProcess();
         erased.startProcess();
         scheduler.runFor(20_000);
 
         assertThat(group.findLeader()).isNull();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
         group.repairControllers();
         cluster.runUntilConverged();
         assertThat(indexDocument("a").getOutcome(0)).isEqualTo(WriteOutcome.CREATED);

@@ -220,11 +220,11 @@ enum Mutation {
             "",
             "RetentionScenarioTest#copyIsAdmittedOnlyAfterItsCheckpointIsPersisted"),
     COUNT_EARLIER_BARRIER_ANSWER("copy/ReadQueue", "&& barriersInFlight.getFirst().id() <= passedBarrierId", ""),
-    ADMIT_FILE_COPY_WITHOUT_LOG_RECORD(
+    COUNT_VOIDS_BEFORE_THE_RECONCILED_RECORD(
             "primary/PeerSession",
             "return reconciled ?",
             "return true ?",
-            "RetentionScenarioTest#imageFromBeforeAFileCopyIsNotPromoted"),
+            "MergeScenarioTest#primaryWaitsForTheRecordOfAReconciliationBesidesItsVoids"),
     OVERLAP_FILE_COPIES(
             "replica/ReplicaRole",
             "copy.getExecutor().hasRunningTasks()",

@@ -89,8 +89,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
         deleteCopy(shardId);
         CopyDirectory directory = directories.resolveDirectory(shardId);
         directory.disk().createDirectories(directory.path());
-        // A trim that passes the manifest's position must already list the shard.
-        context.wal.recordFlush(shardId, context.wal.getAppendedPosition());
+        // A trim that passes the manifest's position must already list the shard. The listed position must be durable:
+        // recovery treats a log that ends before it as corrupt.
+        context.wal.recordFlush(shardId, getDurablePosition());
         // The position excludes the records of an earlier copy of the same shard.
         long walPosition = BaseRecord.allocatePosition(context.wal, shardId);
         Manifest manifest = new Manifest(state, walPosition, 0, FileSet.EMPTY, List.of());

@@ -50,7 +50,11 @@ public final class CopyLog {
 
     /** What becomes true, for {@code term}, when the WAL is durable through {@code position}. */
     private record PendingSync(
-            long position, long term, long reconciledTerm, long fromSeqNo, long toSeqNo, long globalCheckpoint) {}
+            long position, long term, long reconciledTerm, long fromSeqNo, long toSeqNo, long globalCheckpoint) {
+        PendingSync withRange(long newFromSeqNo, long newToSeqNo) {
+            return new PendingSync(position, term, reconciledTerm, newFromSeqNo, newToSeqNo, globalCheckpoint);
+        }
+    }
 
     /** Loads the store's durable state. {@code checkpointListener} receives each new global checkpoint. */
     public CopyLog(CopyStore store, LongConsumer checkpointListener) {
@@ -126,6 +130,17 @@ public final class CopyLog {
         });
         keepOperations(batch.getFirstSeqNo(), batch.getLastSeqNo());
         return missing.countMembers();
+    }
+
+    /**
+     * Like {@link #applyBatch}, for operations of another copy while the shard has no primary. They may replace voids of this
+     * term, whose slots are then not durable until the next fsync, so the local checkpoint can decrease.
+     */
+    public long mergeBatch(Batch batch) {
+        heldSlots
+                .findGaps(Math.max(batch.getFirstSeqNo(), globalCheckpoint + 1), batch.getLastSeqNo())
+                .forEachRange(this::revokeDurability);
+        return applyBatch(batch);
     }
 
     /** Confirms the slots of a range that still hold an operation. Returns how many were not confirmed before. */
@@ -341,6 +356,18 @@ public final class CopyLog {
     private void resetLocalCheckpoint() {
         confirmedSlots = RangeSet.of(0, globalCheckpoint);
         durableSlots = RangeSet.of(0, globalCheckpoint);
+    }
+
+    /** Removes a range from the durable slots and from every pending sync. */
+    private void revokeDurability(long fromSeqNo, long toSeqNo) {
+        durableSlots.removeRange(fromSeqNo, toSeqNo);
+        for (int remainingCount = pendingSyncs.size(); remainingCount > 0; remainingCount--) {
+            PendingSync sync = pendingSyncs.remove();
+            pendingSyncs.add(sync.withRange(sync.fromSeqNo(), Math.min(sync.toSeqNo(), fromSeqNo - 1)));
+            if (sync.toSeqNo() > toSeqNo) {
+                pendingSyncs.add(sync.withRange(Math.max(sync.fromSeqNo(), toSeqNo + 1), sync.toSeqNo()));
+            }
+        }
     }
 
     private void holdBatch(Batch batch) {

@@ -60,7 +60,7 @@ public final class MergeRole implements Role {
                 && response.historyId() == log.getHistoryId()
                 && response.reconciledTerm() == log.getContent().reconciledTerm()) {
             long fetchedCount =
-                    response.batches().stream().mapToLong(log::applyBatch).sum();
+                    response.batches().stream().mapToLong(log::mergeBatch).sum();
             if (response.maxSeqNo() > log.getMaxSeqNo()) {
                 log.voidSlots(response.maxSeqNo(), response.maxSeqNo());
             }

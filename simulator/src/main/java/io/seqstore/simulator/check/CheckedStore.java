@@ -39,6 +39,9 @@ public final class CheckedStore implements CopyStore {
     private long globalCheckpoint;
     private @Nullable CopyStatus lastStatus;
 
+    /** The local checkpoint of {@link #lastStatus}, or the slot before a void below it that an operation has replaced since. */
+    private long minLocalCheckpoint;
+
     public CheckedStore(CopyStore store, LongFunction<ShardModel> modelsByHistoryId, Coverage coverage, int window) {
         this.store = store;
         this.modelsByHistoryId = modelsByHistoryId;
@@ -82,11 +85,12 @@ public final class CheckedStore implements CopyStore {
                                 && status.maxSeqNo() >= lastStatus.maxSeqNo()
                                 && status.globalCheckpoint() >= lastStatus.globalCheckpoint()
                                 && (status.term() > lastStatus.term()
-                                        || status.localCheckpoint() >= lastStatus.localCheckpoint())),
+                                        || status.localCheckpoint() >= minLocalCheckpoint)),
                 "a counter decreased",
                 lastStatus,
                 status);
         lastStatus = status;
+        minLocalCheckpoint = status.localCheckpoint();
     }
 
     /** Checks an in-sync copy: it must survive a power loss with every acknowledged write. */
@@ -118,6 +122,9 @@ public final class CheckedStore implements CopyStore {
         }
         if (batch.getLastSeqNo() == model.getCommittedCheckpoint() + window) {
             coverage.countState(Coverage.State.FULL_WINDOW);
+        }
+        if (!logPositionsBySeqNo.containsKey(batch.getFirstSeqNo())) {
+            minLocalCheckpoint = Math.min(minLocalCheckpoint, batch.getFirstSeqNo() - 1);
         }
         // The batch is already on its way to the replicas, even if the append fails.
         recordBatch(batch, Long.MAX_VALUE);

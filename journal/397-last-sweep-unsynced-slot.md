@@ -1,0 +1,19 @@
+# A merged operation in a durable void
+
+Seeds 310060306, 310656693 and 310708082 failed with "P1: the local checkpoint covers a slot that is not fsynced".
+The first suspects were base records and lazy checkpoints, because 430,000 earlier seeds had passed. Neither changed the
+faulty code. All three traces end with a `TailResponse` to the successor of a shard without a primary.
+
+The successor stored a fetched operation in a slot that it had voided in the same term. The void was either its own record of
+the source's `maxSeqNo` (two seeds) or came from a reconciliation that did not finish (310656693). The slot stayed durable,
+or became durable with the fsync of the void, before the operation was fsynced.
+
+The counter was wrong, but by the code no data was at risk: a successor acknowledges nothing and does not advance the global
+checkpoint, its report waits for all pending syncs, and the promotion resets the local checkpoint. Only statistics showed it.
+
+`CopyLog.mergeBatch` now removes such slots from the durable set and from the pending syncs. The other roles are unchanged.
+Not filling the voids was rejected: the successor's report would never cover the source's, and the shard would get no primary.
+
+The local checkpoint can therefore decrease within a term, which the simulator forbade: with a durable void below it, P1 and
+that rule contradict each other. The check now permits a decrease only in the step in which an operation replaces a void, and
+only to the slot before it. P1 is unchanged, so it still rejects the same replacement on a replica or a primary.

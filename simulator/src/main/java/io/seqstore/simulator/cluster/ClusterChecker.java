@@ -37,6 +37,9 @@ public final class ClusterChecker {
     /** The committed checkpoint when each copy last lost its disk in the present history. */
     private final Map<CopyKey, Long> checkpointsAtDiskLoss = new HashMap<>();
 
+    /** The last incarnation in which each copy reported an injected corruption. */
+    private final Map<CopyKey, Long> corruptIncarnations = new HashMap<>();
+
     private record CopyKey(ShardId shardId, String nodeName) {}
 
     ClusterChecker(SimulatedCluster cluster) {
@@ -48,6 +51,7 @@ public final class ClusterChecker {
         return !isForcedPromotionPending(shard)
                 && streamCandidates(shard)
                         .anyMatch(member -> hasSurvived(member)
+                                && !isCorruptInConflict(shard, member)
                                 && cluster.getNode(member.nodeName()).findProcess() != null);
     }
 
@@ -121,6 +125,10 @@ public final class ClusterChecker {
         }
         intactCopies.removeIf(key -> key.nodeName().equals(nodeName));
         lostIncarnationsByNode.put(nodeName, cluster.getController().getIncarnation(nodeName));
+    }
+
+    void recordCorruptionReport(ShardId shardId, String nodeName, long incarnation) {
+        corruptIncarnations.put(new CopyKey(shardId, nodeName), incarnation);
     }
 
     void recordFilesDeleted(ShardId shardId, String nodeName) {
@@ -234,6 +242,13 @@ public final class ClusterChecker {
 
     private static Stream<InSyncCopy> streamCandidates(ShardMetadata shard) {
         return Stream.concat(shard.inSyncCopies().stream(), shard.eligibleCopies().stream());
+    }
+
+    /** A restart undoes an injected corruption, but not the history conflict that the copy's absence caused. */
+    private boolean isCorruptInConflict(ShardMetadata shard, InSyncCopy member) {
+        return shard.conflictNode() != null
+                && corruptIncarnations.getOrDefault(new CopyKey(shard.shardId(), member.nodeName()), -1L)
+                        >= member.incarnation();
     }
 
     private boolean hasSurvived(InSyncCopy member) {

@@ -130,6 +130,7 @@ public final class NodeProcess {
     /** Reports a copy as corrupt, as a scrub would. */
     public void reportCorruption(ShardId shardId) {
         corruptionReported = true;
+        cluster.getChecker().recordCorruptionReport(shardId, node.getName(), incarnation);
         runOnHost(target -> target.failCopy(shardId, new CorruptDataException("injected corruption")));
     }
 

@@ -109,3 +109,13 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [373 Pipeline aggregations run on rendered JSON](373-pipeline-aggregations.md) | Pipelines on rendered JSON, expression scripts, collapse, terminate_after. |
 | [380 Migrating a log of commands](380-migration-of-the-command-log.md) | Each entry of 0.1.0's log is converted to records at the same index and term, by a frozen copy of its state machine. |
 | [381 Health without a quorum](381-health-without-a-quorum.md) | Each health report asks the leader for a linearizable read, and the alert rules are evaluated on real scrapes. |
+| [390 An independent check of index-wide field types](390-field-type-check.md) | The decision protocol held under faults; a review found five wrong answers, two unrestorable snapshots and a 99 s stall. |
+| [392 An independent check of promotion, retention and full disks](392-independent-fault-check.md) | Directed runs under load found six faults that the simulator had not. |
+| [394 Checking the new controller, the upgrade and the catalog](394-check-of-the-controller-and-upgrade.md) | An independent check on real processes: two controller outages, a leak of index names, three gaps in filtered aliases. |
+| [400 Wake-ups of an idle node](400-idle-wake-ups.md) | Raft sleeps until its next timer; the idle target is missed (2.8%, as 0.1.0), with what remains. |
+| [401 Initial heap and compiler options](401-heap-and-jvm-options.md) | The initial heap is a quarter of the maximum, up to 512 MB; JVM options that were not adopted. |
+| [410 Checkpoints share frames and fsyncs across shards](410-lazy-checkpoints.md) | A bulk of generated ids takes 3 fsyncs instead of 5 to 9; client ids still cost per shard. |
+| [420 Recent segments](420-recent-segments.md) | Small segments stay on the heap, are merged before a timed commit, and are built for several shards at once; with open dashboards that saves a third of the indexing threads' CPU and a quarter of the bytes written, and in `steady` no CPU. |
+| [430 A cache per segment for repeated searches](430-segment-cache.md) | Phrase matches, pattern matches and block histograms, keyed by immutable segment; what remains in the profile. |
+| [431 Sub-aggregations only for returned buckets](431-deferred-sub-aggregations.md) | Keys beyond the first 1,024 are collected in a second pass; terms are read in ordinal order. |
+| [440 Smaller postings, columns and long terms](440-index-encodings.md) | Run-length postings and columns, and references to sample terms, make the index of container logs 2.4 times smaller and that of the reference corpus 6%. |

@@ -1,2 +1,2 @@
-/** Metadata state machine, allocation, failure detection and Ratis adapter. */
+/** Metadata state machine, allocation, failure detection and the Raft adapter. */
 package io.seqstore.controller;

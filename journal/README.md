@@ -112,6 +112,9 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [390 An independent check of index-wide field types](390-field-type-check.md) | The decision protocol held under faults; a review found five wrong answers, two unrestorable snapshots and a 99 s stall. |
 | [392 An independent check of promotion, retention and full disks](392-independent-fault-check.md) | Directed runs under load found six faults that the simulator had not. |
 | [394 Checking the new controller, the upgrade and the catalog](394-check-of-the-controller-and-upgrade.md) | An independent check on real processes: two controller outages, a leak of index names, three gaps in filtered aliases. |
+| [396 396 A failed creation marked every copy of a node as corrupt](396-last-sweep-deleted-files.md) | A creation listed an unsynced log position, so recovery marked every copy of the node as corrupt. |
+| [397 A merged operation in a durable void](397-last-sweep-unsynced-slot.md) | A successor's local checkpoint counted a fetched operation as durable because of the void that it replaced. |
+| [398 Shards that did not converge in the last sweep](398-last-sweep-convergence.md) | Most convergence timeouts had the cause of 396; one was a conflict that the simulated operator did not end. |
 | [400 Wake-ups of an idle node](400-idle-wake-ups.md) | Raft sleeps until its next timer; the idle target is missed (2.8%, as 0.1.0), with what remains. |
 | [401 Initial heap and compiler options](401-heap-and-jvm-options.md) | The initial heap is a quarter of the maximum, up to 512 MB; JVM options that were not adopted. |
 | [410 Checkpoints share frames and fsyncs across shards](410-lazy-checkpoints.md) | A bulk of generated ids takes 3 fsyncs instead of 5 to 9; client ids still cost per shard. |

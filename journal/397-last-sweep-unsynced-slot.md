@@ -17,3 +17,18 @@ Not filling the voids was rejected: the successor's report would never cover the
 The local checkpoint can therefore decrease within a term, which the simulator forbade: with a durable void below it, P1 and
 that rule contradict each other. The check now permits a decrease only in the step in which an operation replaces a void, and
 only to the slot before it. P1 is unchanged, so it still rejects the same replacement on a replica or a primary.
+
+## A wrong predecessor after a forced promotion
+
+Seed 320729598, one of 1,000,000, failed with "a stable operation names the wrong predecessor". The merge was suspected, but
+the trace has none. A copy held 4..6 of term 1, which term 3 had voided. During its catch-up it received 7..8 of term 3, but
+not the void, and was then force-promoted. It kept both ranges, as documented. Operation 8 named 0 as its predecessor, although
+4..6 had deleted that document. `PredecessorRepair` checked only batches above a void, and this history had none.
+
+The fault is real. The live document count, the search index and compaction use the pointer, so the count would be wrong, and a
+version from the kept range would stay searchable after its replacement or deletion. A change of term now starts a window of
+repair too. The checker is unchanged.
+
+One limit remains, found by reading and not reproduced: a force-promoted copy that holds more than `WINDOW` (131,072) contiguous
+unstable operations of one term above a gap or a rolled-back range gets no repair beyond that window. Simulated histories are
+too short to reach it. A complete fix repairs through the `maxSeqNo` of the forced promotion, which every copy would have to store.

@@ -15,7 +15,11 @@ public final class TestBatches {
 
     /** Returns a batch that creates one document per id, from {@code firstSeqNo} on. */
     public static Batch createBatch(long firstSeqNo, List<String> ids) {
-        BatchBuilder builder = new BatchBuilder(1, 0);
+        return createBatch(1, firstSeqNo, ids);
+    }
+
+    public static Batch createBatch(long term, long firstSeqNo, List<String> ids) {
+        BatchBuilder builder = new BatchBuilder(term, 0);
         for (int index = 0; index < ids.size(); index++) {
             byte[] source = ids.get(index).getBytes(UTF_8);
             builder.addOperation(

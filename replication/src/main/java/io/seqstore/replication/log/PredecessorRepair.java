@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Corrects {@link Operation#previousSeqNo} as batches become stable. A primary resolves a write against operations that
  * are not yet stable; if one of those is rolled back while the later write survives, the later write names the wrong
- * predecessor. That can only happen within one window above a void, so other batches cost nothing. The result depends
- * only on the stable history, and is therefore the same on all copies. Not thread-safe.
+ * predecessor. So does a write of a later term, if a forced promotion keeps an operation that this term had rolled back.
+ * Only batches within one window above a boundary (a void or a change of term) are checked, so others cost nothing. The
+ * result depends only on the stable history, and is therefore the same on all copies. Not thread-safe.
  */
 public final class PredecessorRepair {
     private final Function<String, @Nullable DocumentVersion> versionLookup;
     private long lastSeqNo;
-    private long highestVoidSeqNo;
+    private long lastTerm;
+    private long boundarySeqNo;
 
     /**
      * @param checkpoint the end of stable history, which is assumed to be a void
@@ -28,18 +30,19 @@ public final class PredecessorRepair {
     public PredecessorRepair(long checkpoint, Function<String, @Nullable DocumentVersion> versionLookup) {
         this.versionLookup = versionLookup;
         lastSeqNo = checkpoint;
-        highestVoidSeqNo = checkpoint;
+        boundarySeqNo = checkpoint;
     }
 
     /** Returns the batch to store. Call it for every batch in order, after all earlier ones are visible to the lookup. */
     public Batch repairBatch(Batch batch) {
-        if (batch.getFirstSeqNo() != lastSeqNo + 1) {
-            highestVoidSeqNo = batch.getFirstSeqNo() - 1;
+        if (batch.getFirstSeqNo() != lastSeqNo + 1 || batch.getTerm() != lastTerm) {
+            boundarySeqNo = batch.getFirstSeqNo() - 1;
         }
         lastSeqNo = batch.getLastSeqNo();
+        lastTerm = batch.getTerm();
         if (batch.hasOnlyGeneratedIds()
-                || highestVoidSeqNo < 0
-                || batch.getFirstSeqNo() - highestVoidSeqNo > ReplicationLimits.WINDOW) {
+                || boundarySeqNo < 0
+                || batch.getFirstSeqNo() - boundarySeqNo > ReplicationLimits.WINDOW) {
             return batch;
         }
         Map<String, DocumentVersion> versionsInBatch = new HashMap<>();

@@ -22,6 +22,16 @@ class PredecessorRepairTest {
     }
 
     @Test
+    void pointsAtAnOperationOfAnEarlierTermThatAForcedPromotionKept() {
+        Map<String, DocumentVersion> stable = Map.of("kept", new DocumentVersion(0, 1, 1, false));
+        PredecessorRepair repair = new PredecessorRepair(-1, stable::get);
+        repair.repairBatch(TestBatches.createBatch(1, 0, List.of("kept")));
+        repair.repairBatch(TestBatches.createBatch(3, 1, List.of("other")));
+        Batch repaired = repair.repairBatch(TestBatches.createBatch(3, 2, List.of("kept")));
+        assertThat(repaired.getPreviousSeqNo(0)).isZero();
+    }
+
+    @Test
     void looksNothingUpWithoutAVoid() {
         List<String> lookedUpIds = new ArrayList<>();
         PredecessorRepair repair = new PredecessorRepair(-1, id -> {

@@ -15,3 +15,15 @@ seeds keep their random streams. `FailedCreationTest` reproduces the fault witho
 
 Seeds 310194620 and 310691943, from the same sweep, also pass with the fix. The lazy checkpoints, the other suspect, were
 not involved.
+
+## A delayed `Reconcile` made a corrupt merge target give up its files
+
+**Symptom.** Seed 320468395, of a later sweep of 1,000,000, failed with the same message. The checker was right again.
+
+**Cause.** A corrupt copy gives up its files when a primary opens a *new* session that calls it no candidate. A copy joined
+session 2, was admitted, became the merge target and then failed as corrupt. `OpenCopy.getSessionId` returned 0 for the merge
+role, so a `Reconcile` of session 2 that had been delayed for 1.1 s counted as new. The copy was in sync, and the only other
+in-sync copy was corrupt too. It detached its files, which a salvage might have needed.
+
+**Fix.** `OpenCopy` keeps the highest session id of a term across role changes. No message, disk operation or random draw
+is added. `DelayedReconcileScenarioTest` is the directed test.

@@ -25,6 +25,11 @@ final class OpenCopy {
     private Role role;
     private @Nullable String previousPrimaryNode;
 
+    /** The highest session id of the closed roles, valid only in {@link #closedSessionTerm}. */
+    private long closedSessionId;
+
+    private long closedSessionTerm;
+
     OpenCopy(CopyContext context) {
         this.context = context;
         log = context.getLog();
@@ -49,8 +54,11 @@ final class OpenCopy {
         return role instanceof ReplicaRole replica && replica.isInstalling();
     }
 
+    /** Returns the highest session id that this copy joined in the log's term, also in an earlier role, or 0. */
     long getSessionId() {
-        return role instanceof ReplicaRole replica ? replica.getSessionId() : 0;
+        return Math.max(
+                role instanceof ReplicaRole replica ? replica.getSessionId() : 0,
+                closedSessionTerm == log.getTerm() ? closedSessionId : 0);
     }
 
     @Nullable
@@ -180,6 +188,8 @@ final class OpenCopy {
     }
 
     private void resetRole(String reason) {
+        closedSessionId = getSessionId();
+        closedSessionTerm = log.getTerm();
         role.close(reason);
         role = new ReplicaRole(context);
         context.getReads().restartReads();

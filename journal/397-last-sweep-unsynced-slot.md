@@ -29,6 +29,6 @@ The fault is real. The live document count, the search index and compaction use 
 version from the kept range would stay searchable after its replacement or deletion. A change of term now starts a window of
 repair too. The checker is unchanged.
 
-One limit remains, found by reading and not reproduced: a force-promoted copy that holds more than `WINDOW` (131,072) contiguous
-unstable operations of one term above a gap or a rolled-back range gets no repair beyond that window. Simulated histories are
-too short to reach it. A complete fix repairs through the `maxSeqNo` of the forced promotion, which every copy would have to store.
+A force-promoted copy can hold more than `WINDOW` (131,072) unstable operations of one term, which simulated histories are too short to
+reach. Repairing through the promotion's `maxSeqNo` would need every copy to store it. Instead, every batch with client ids is checked in a
+history that a forced promotion began, at one lookup per operation.

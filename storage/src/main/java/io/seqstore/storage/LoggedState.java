@@ -150,7 +150,7 @@ final class LoggedState {
     synchronized void advanceGlobalCheckpoint(long checkpoint) {
         if (checkpoint > globalCheckpoint) {
             for (Batch batch : tail.removeThrough(checkpoint)) {
-                history.addBatch(repair.repairBatch(batch));
+                history.addBatch(repair.repairBatch(batch, historyId));
                 termRanges = termRanges.withBatch(batch);
             }
             maxSeqNo = Math.max(maxSeqNo, checkpoint);

@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
  * Corrects {@link Operation#previousSeqNo} as batches become stable. A primary resolves a write against operations that
  * are not yet stable; if one of those is rolled back while the later write survives, the later write names the wrong
  * predecessor. So does a write of a later term, if a forced promotion keeps an operation that this term had rolled back.
- * Only batches within one window above a boundary (a void or a change of term) are checked, so others cost nothing. The
+ * Only batches within one window above a boundary (a void or a change of term) are checked, so others cost nothing. A
+ * forced promotion can keep any number of unstable operations, so every batch of its history is checked. The
  * result depends only on the stable history, and is therefore the same on all copies. Not thread-safe.
  */
 public final class PredecessorRepair {
+    private static final long FIRST_HISTORY_ID = 1;
+
     private final Function<String, @Nullable DocumentVersion> versionLookup;
     private long lastSeqNo;
     private long lastTerm;
@@ -34,7 +37,7 @@ public final class PredecessorRepair {
     }
 
     /** Returns the batch to store. Call it for every batch in order, after all earlier ones are visible to the lookup. */
-    public Batch repairBatch(Batch batch) {
+    public Batch repairBatch(Batch batch, long historyId) {
         if (batch.getFirstSeqNo() != lastSeqNo + 1 || batch.getTerm() != lastTerm) {
             boundarySeqNo = batch.getFirstSeqNo() - 1;
         }
@@ -42,7 +45,8 @@ public final class PredecessorRepair {
         lastTerm = batch.getTerm();
         if (batch.hasOnlyGeneratedIds()
                 || boundarySeqNo < 0
-                || batch.getFirstSeqNo() - boundarySeqNo > ReplicationLimits.WINDOW) {
+                || (historyId == FIRST_HISTORY_ID
+                        && batch.getFirstSeqNo() - boundarySeqNo > ReplicationLimits.WINDOW)) {
             return batch;
         }
         Map<String, DocumentVersion> versionsInBatch = new HashMap<>();

@@ -21,3 +21,13 @@ as surviving, and the simulated operator never chose a copy. Seed 310080879 is t
 | Force a promotion in every conflict | Rejected: it would hide a false conflict beside an intact candidate. |
 | Make the injected corruption durable | Rejected: it changes the run of other seeds, on which the scenario and mutation tests depend. |
 | **In a conflict, do not count a candidate that reported a corruption since its admission** | Chosen. Any other conflict beside a surviving candidate still fails the run. |
+
+## A poll that was replaced and never answered
+
+Seed 330569828 failed with "a repaired shard refuses writes", a real fault. A controller keeps one open metadata poll per node, and
+dropped the previous one without an answer. A delayed poll can arrive after the one that the node waits for, for example from the node's
+previous process. The node then received no metadata from that controller until `POLL_TIMEOUT` (30 s). Here that controller became the
+leader, and the primary kept waiting for two copies that had been removed. No data was lost.
+
+The replaced poll now fails with status 503, and the node polls again after 200 ms. A shorter timeout was rejected: it only shortens the
+stall. The simulator does not send that failure if nobody waits for it, so only runs that reach the fault change.

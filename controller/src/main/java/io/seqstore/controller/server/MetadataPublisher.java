@@ -1,6 +1,7 @@
 package io.seqstore.controller.server;
 
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireWriter;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * costs no memory; one that is behind the retained deltas receives a snapshot. Not thread-safe.
  */
 public final class MetadataPublisher {
+    public static final String REPLACED_POLL_TYPE = "poll_replaced_exception";
+
     private static final int MAX_HISTORY_BYTES = 8 << 20;
     private static final int MAX_HISTORY_VERSIONS = 4_096;
 
@@ -36,7 +39,13 @@ public final class MetadataPublisher {
     public CompletableFuture<WireWriter> handlePoll(NodeAddress sender, MetadataPoll poll, long nowMillis) {
         var open = new OpenPoll(poll, new CompletableFuture<>(), nowMillis + MetadataPoll.EXPIRY_MILLIS);
         if (!answerPoll(open)) {
-            pollsByNode.put(sender, open);
+            OpenPoll replaced = pollsByNode.put(sender, open);
+            if (replaced != null) {
+                // The later arrival can be a delayed poll of an earlier process, so the node may still wait for this
+                // one.
+                replaced.response.completeExceptionally(
+                        new StoreException(503, REPLACED_POLL_TYPE, "another poll arrived from node " + sender.name()));
+            }
         }
         return open.response;
     }

@@ -13,6 +13,7 @@ import io.seqstore.controller.port.ControllerPorts;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.controller.server.MetadataPublisher;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.transport.Handshake;
 import io.seqstore.transport.Lane;
@@ -206,10 +207,17 @@ final class SimulatedPorts implements ControllerPorts, Network {
             if (error != null && error.getStatus() == 500) {
                 scheduler.failRun("a handler of the controller threw", error);
             }
-            if (request != null && unansweredRequests.remove(request)) {
+            if (request != null && !isAbandonedPoll(request, error) && unansweredRequests.remove(request)) {
                 respond(request, response, error);
             }
         });
+    }
+
+    /** The failure of a replaced poll that nobody waits for has no effect, so it draws no random numbers. */
+    private static boolean isAbandonedPoll(Request request, @Nullable StoreException error) {
+        return error != null
+                && error.getType().equals(MetadataPublisher.REPLACED_POLL_TYPE)
+                && (request.sender.closed || request.response.isDone());
     }
 
     /** Closes the connection if there is neither a {@code response} nor an {@code error}. */

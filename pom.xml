@@ -9,6 +9,7 @@
 
   <modules>
     <module>common</module>
+    <module>columnar</module>
     <module>replication</module>
     <module>storage</module>
     <module>transport</module>
@@ -65,6 +66,11 @@
       <dependency>
         <groupId>io.seqstore</groupId>
         <artifactId>seqstore-common</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.seqstore</groupId>
+        <artifactId>seqstore-columnar</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -171,6 +177,33 @@
         <groupId>com.github.ben-manes.caffeine</groupId>
         <artifactId>caffeine</artifactId>
         <version>3.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.61.10</version>
+        <scope>import</scope>
+        <type>pom</type>
+      </dependency>
+      <dependency>
+        <groupId>com.google.re2j</groupId>
+        <artifactId>re2j</artifactId>
+        <version>1.8</version>
+      </dependency>
+      <dependency>
+        <groupId>org.jruby.joni</groupId>
+        <artifactId>joni</artifactId>
+        <version>2.2.10</version>
+      </dependency>
+      <dependency>
+        <groupId>io.krakens</groupId>
+        <artifactId>java-grok</artifactId>
+        <version>0.1.9</version>
+      </dependency>
+      <dependency>
+        <groupId>com.cronutils</groupId>
+        <artifactId>cron-utils</artifactId>
+        <version>9.2.1</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

@@ -15,6 +15,10 @@
       <artifactId>seqstore-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-columnar</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.openjdk.jmh</groupId>
       <artifactId>jmh-core</artifactId>
     </dependency>

@@ -74,3 +74,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over half of the data on {{ $labels.instance }} is superseded history."
+      - alert: SeqstoreSnapshotFailed
+        expr: max by (policy) (seqstore_snapshot_policy_failures) > 0 or sum(increase(seqstore_snapshot_failures_total[1h])) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "A snapshot failed. See GET /_slm/policy and GET /_snapshot/REPOSITORY/*."
+      - alert: SeqstoreSnapshotPolicyStuck
+        expr: max by (policy) (seqstore_snapshot_policy_overdue_seconds) > 21600 or max by (policy) (delta(seqstore_snapshot_policy_retention_failures[1d])) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "Snapshot policy {{ $labels.policy }} is six hours overdue, or cannot delete its expired snapshots."
+      - alert: SeqstoreLifecycleStuck
+        expr: max(seqstore_lifecycle_stuck_indices) > 0 or sum(rate(seqstore_lifecycle_failures_total[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Indices do not roll over or expire. See GET /*/_ilm/explain?only_errors=true and the node logs."

@@ -68,8 +68,16 @@ differently and left no record of which segments that affects. It was not built.
 | `QueryPhaseTest` | Weaker: no shard had both numeric variants any more. A new case has. |
 | `SearchIndexIT`, `CatalogApiIT`, `MappingTest`, `LuceneEquivalenceTest`, the lowered-limit case | As strict. |
 
-## Left, from reading only
+## Three more, found by reading
 
-- After a loss of metadata, a field can get another type and then its old one as a variant. A segment that was not verified in between keeps its values in that variant.
-- A template that disables an object does not remove untyped values below it, if the limit is reached again before they are indexed.
-- A write that reaches a lower shard before the upgrade has collected the fields can decide a field that only a higher shard had.
+Each was a piece of state that did not say under which assumption it was made. The first two were reproduced by their tests before the fix. For the third, a test on a
+real node passed without the fix, because the upgrade collected the fields before the first write arrived; it was dropped for tests of the two parts.
+
+| Finding | Fix | Test |
+|---|---|---|
+| After a loss of metadata, a path got another type and then its old one as a variant. A segment that was not verified in between kept `"7"` as text. | The indexed name of a variant includes the kind of the path's type, as in `value#text/long`. | `TypeVerifierTest.followsAnotherTypeWhenTheLostOne...` |
+| A template that disables an object did not remove the untyped values below it, if the limit was reached again first. | A segment records how many dynamic containers were above each untyped value. | `TypeVerifierTest.indexesUntypedValuesAgainWhenATemplate...` |
+| A write that reached a lower shard before the upgrade had collected the fields decided a field that only a higher shard had. | The migration adds a mapping version, so the collection can skip later operations. They are then decided in the order of their writing. | `FieldScannerTest`, `ControllerMigrationTest` |
+
+Rejected for the first: listing the types in the commit, which misses imported segments and merges. Rejected for the second: deriving from the latest mapping whether a container excludes a path. An
+operation uses its own mapping version, so a segment could have stayed unsettled after every reindexing.

@@ -112,7 +112,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [390 An independent check of index-wide field types](390-field-type-check.md) | The decision protocol held under faults; a review found five wrong answers, two unrestorable snapshots and a 99 s stall. |
 | [392 An independent check of promotion, retention and full disks](392-independent-fault-check.md) | Directed runs under load found six faults that the simulator had not. |
 | [394 Checking the new controller, the upgrade and the catalog](394-check-of-the-controller-and-upgrade.md) | An independent check on real processes: two controller outages, a leak of index names, three gaps in filtered aliases. |
-| [396 396 A failed creation marked every copy of a node as corrupt](396-last-sweep-deleted-files.md) | A creation listed an unsynced log position, so recovery marked every copy of the node as corrupt. |
+| [396 A failed creation marked every copy of a node as corrupt](396-last-sweep-deleted-files.md) | A creation listed an unsynced log position, so recovery marked every copy of the node as corrupt. |
 | [397 A merged operation in a durable void](397-last-sweep-unsynced-slot.md) | A successor's local checkpoint counted a fetched operation as durable because of the void that it replaced. |
 | [398 Shards that did not converge in the last sweep](398-last-sweep-convergence.md) | Most convergence timeouts had the cause of 396; one was a conflict that the simulated operator did not end. |
 | [400 Wake-ups of an idle node](400-idle-wake-ups.md) | Raft sleeps until its next timer; the idle target is missed (2.8%, as 0.1.0), with what remains. |
@@ -122,3 +122,44 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [430 A cache per segment for repeated searches](430-segment-cache.md) | Phrase matches, pattern matches and block histograms, keyed by immutable segment; what remains in the profile. |
 | [431 Sub-aggregations only for returned buckets](431-deferred-sub-aggregations.md) | Keys beyond the first 1,024 are collected in a second pass; terms are read in ordinal order. |
 | [440 Smaller postings, columns and long terms](440-index-encodings.md) | Run-length postings and columns, and references to sample terms, make the index of container logs 2.4 times smaller and that of the reference corpus 6%. |
+| [500 A column codec for sources](500-source-codec.md) | Typed columns with message templates take 43 and 11 bytes per document; zstd rows take 94 and 37 at best. The CPU targets are missed. |
+| [510 Sealed ranges](510-sealed-ranges.md) | Stored documents take 43 and 11.5 bytes instead of 126 and 83, for about 11 and 7 µs over three copies. |
+| [511 One copy encodes a range](511-shared-ranges.md) | The primary encodes a range; replicas verify it for a quarter of the cost. |
+| [512 References in the id index](512-id-references.md) | Large id runs keep a short hash, 12 bytes per entry. |
+| [513 Gets from sealed ranges](513-gets-from-sealed-ranges.md) | Gets cost ten times more; a cache of row blocks recovers skewed reads. |
+| [520 A group index in place of keyword postings](520-group-index.md) | Saves 5.0 and 3.2 bytes; some filters cost up to 0.7 ms more per million documents. |
+| [521 Postings per template](521-text-templates.md) | Saves 19.0 and 14.2 bytes; merges find templates from sums of hashes. |
+| [522 Unique keywords as hashes](522-hashed-keywords.md) | Saves 18.4 and 29.0 bytes; patterns are 6 to 8 times slower, and the first sort restores the terms. |
+| [523 Shorter columns and entries, cold reads, and the CPU of the new index](523-index-size-and-cpu.md) | The index takes 45.3 and 30.9 bytes; its CPU did not fall; a cold rare term reads 0.1 MB. |
+| [530 One indexing pipeline and one pull](530-indexing-pipeline.md) | A pure planner on one thread, and one request in place of three sharing protocols. |
+| [531 The open tail](531-open-tail.md) | Recent operations are searched in the builder of the next segment. |
+| [540 Deadlines instead of ticks](540-deadlines-instead-of-ticks.md) | With 1,000 idle copies a shard loop takes 0.045% of a core instead of 0.4%. |
+| [541 Turns of generated ids](541-turns-of-generated-ids.md) | A coordinator stays on a local shard for up to 16,384 documents; shards stay within 15%. |
+| [542 Small writes on one thread](542-writes-on-one-thread.md) | Connections move to the shard loop while the node is not busy; four wake-ups fewer gain only about 3 µs. |
+| [543 Commits on the shard loop](543-commits-on-the-shard-loop.md) | The loop syncs the log itself, with a standby thread for a hung disk. |
+| [544 Bulks with client ids](544-bulks-with-client-ids.md) | They still cost per shard, in cache misses; shared fsyncs and blocks do not help. |
+| [545 Single PUTs, and other shapes](545-single-puts.md) | The second HTTP thread cost each PUT about 25 µs; the write path by shape against 0.1.0. |
+| [550 One health policy](550-one-health-policy.md) | One measurement of lag replaces eight inputs and the overload mode. |
+| [551 One flow control](551-one-flow-control.md) | Credit per node and index slows only the indices that cause a backlog. |
+| [552 Fairness between indices](552-fairness-between-indices.md) | A quiet index's median beside a flood falls from 232 to 29 ms; its p99 misses the target. |
+| [560 Mixed traffic, unreachable nodes and traces](560-mixed-traffic.md) | The load generator's mixed traffic, its node timeout, and `Server-Timing`. |
+| [561 Hedged searches](561-hedged-searches.md) | A budget, the cost of a cold replica, and why a pause cannot be hidden. |
+| [562 Fair scheduling of searches](562-fair-search-scheduling.md) | Heavy searches are preempted at their cancellation checks. |
+| [563 The CPU of the fan-out](563-fan-out-cost.md) | About 8 of 19 ms per search remain outside the shards' work. |
+| [570 Search-ready copies, returning nodes and added nodes](570-search-ready-copies-and-new-nodes.md) | A flag per copy gates moves, handoffs and readiness; an added node gets its share of new indices. |
+| [571 An idle controller, and heartbeats that do not need the Raft thread](571-idle-controller-and-raft-heartbeats.md) | Heartbeats on the I/O thread replace ticks: 2.2% of a core became 1.0%. |
+| [572 Ratis on our own log, and what remains around MicroRaft](572-ratis-on-our-own-log.md) | Ratis has no extension point for it; each work-around for MicroRaft has a test. |
+| [573 Upgrades in the simulator, a strict rolling upgrade, and the cost of the new controller](573-upgrades-in-the-simulator.md) | Releases and voters change in the simulator; failover is no slower; the module is larger. |
+| [580 Searches of the `dashboards` scenario](580-dashboard-searches.md) | Cached terms, shared views and hashed buckets save 12 to 29%; the target is missed. |
+| [581 64 kinds of search on the new formats](581-search-kinds-on-the-new-formats.md) | Aggregations are faster and scattered hits slower than in 0.1.0; 43 kinds are behind OpenSearch. |
+| [582 Deferred sub-aggregations at any depth](582-nested-deferral.md) | Further passes fill only the returned buckets of nested `terms`. |
+| [585 Custom analyzers are bound into the mapping](585-custom-analysis.md) | Analyzers are bound into the mapping; patterns are RE2 with a read budget. |
+| [586 Data stream retention, passthrough objects and built-in components](586-production-templates.md) | Retention on the write index; passthrough at search time; built-in components. |
+| [590 Compiler options](590-compiler-options.md) | Less inlining halves the compiler's CPU in the first minutes. |
+| [591 S3 repositories and scheduled snapshots](591-s3-repositories.md) | A lock without a file system, and snapshot policies. |
+| [592 Ingest pipelines](592-ingest-pipelines.md) | When and where a pipeline runs, and how patterns are bounded. |
+| [593 Slices, automatic intervals and queries on all fields](593-slices-and-automatic-intervals.md) | Slices by shard; `auto_date_histogram`; the clause limit on wide mappings. |
+| [594 Mixed traffic on 40 and 400 nodes](594-mixed-traffic-at-scale.md) | Mixed traffic on 40 and 400 nodes, and what the new formats cost there. |
+| [595 A check of sealing and of commits on the shard loop](595-check-of-sealing-and-commits.md) | An independent review of the changed tests, and kills during sealing. |
+| [596 A differential check of the search encodings](596-check-of-search-encodings.md) | Random searches on large segments, against an older engine. |
+| [597 Check of pipelines, backup and retention](597-check-of-pipelines-and-backup.md) | The new API features, used as their documentation describes them. |

@@ -15,6 +15,11 @@
       <artifactId>seqstore-common</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-columnar</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.lucene</groupId>
       <artifactId>lucene-core</artifactId>
     </dependency>
@@ -33,6 +38,10 @@
     <dependency>
       <groupId>org.apache.lucene</groupId>
       <artifactId>lucene-highlighter</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
     </dependency>
     <dependency>
       <groupId>com.carrotsearch</groupId>

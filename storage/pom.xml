@@ -7,12 +7,16 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>seqstore-storage</artifactId>
-  <description>Write-ahead log, segments, id index and compaction</description>
+  <description>Write-ahead log, segments, sealed ranges, id index and compaction</description>
 
   <dependencies>
     <dependency>
       <groupId>io.seqstore</groupId>
       <artifactId>seqstore-replication</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seqstore</groupId>
+      <artifactId>seqstore-columnar</artifactId>
     </dependency>
     <dependency>
       <groupId>com.dynatrace.hash4j</groupId>

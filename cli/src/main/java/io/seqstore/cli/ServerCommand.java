@@ -1,5 +1,6 @@
 package io.seqstore.cli;
 
+import io.seqstore.common.BackgroundPriority;
 import io.seqstore.common.settings.Settings;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ final class ServerCommand implements Callable<Integer> {
         Map<String, String> values =
                 configurationFile == null ? new HashMap<>() : ConfigurationFile.readSettings(configurationFile);
         values.putAll(overrides);
+        BackgroundPriority.applyToCompilerThreads();
         ServerSupervisor supervisor = new ServerSupervisor(new Settings(values));
         Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopBeforeExit, "shutdown-hook"));
         // A healthy process ends through a signal, which runs the hook.

@@ -6,6 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
@@ -14,6 +15,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.client.CatchUpTracker;
 import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
@@ -23,6 +25,7 @@ import io.seqstore.controller.client.VersionReader;
 import io.seqstore.controller.client.WitnessStore;
 import io.seqstore.controller.port.ControllerPorts;
 import io.seqstore.controller.port.EventLoop;
+import io.seqstore.controller.port.Messenger;
 import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
@@ -30,6 +33,7 @@ import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
+import io.seqstore.storage.io.FeatureLevelFile;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +42,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -58,13 +63,12 @@ public final class ControllerClient implements AutoCloseable {
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
     private static final long REGISTRATION_RETRY_MILLIS = 1_000;
     private static final long USAGE_INTERVAL_MILLIS = 5_000;
-    private static final long WITNESS_INTERVAL_MILLIS = 1_000;
+    private static final long WITNESS_DELAY_MILLIS = 1_000;
 
     /** The value of a committed command, with metadata that contains its effect. */
     private record Committed(long value, ClusterMetadata metadata) {}
 
     private final EventLoop loop;
-    private final EventLoop heartbeatLoop;
     private final EventLoop diskLoop;
     private final CompletableFuture<StoreException> eviction = new CompletableFuture<>();
     private final Settings settings;
@@ -73,20 +77,27 @@ public final class ControllerClient implements AutoCloseable {
     private final String nodeName;
     private final IncarnationFile incarnationFile;
     private final WitnessStore witnessStore;
+    private final FeatureLevelFile levelFile;
     private final LeaderRequests leaderRequests;
     private final MetadataSubscription subscription;
     private final ShardRequestBatcher shardRequests;
     private final UsageSampler usageSampler = new UsageSampler();
     private final VersionReader versionReader;
+    private final AtomicBoolean witnessWriteScheduled = new AtomicBoolean();
     private volatile LongSupplier durableLogPosition = () -> 0;
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
     private volatile BooleanSupplier floodStage = () -> false;
+    private volatile Predicate<ShardId> searchReadiness = _ -> true;
+    private volatile BooleanSupplier caughtUp = () -> false;
     private volatile long incarnation;
     private volatile boolean stopping;
 
     /** Starts following the metadata. It does not wait for a controller. {@link #close} closes {@code ports}. */
-    public ControllerClient(Settings settings, ControllerPorts ports, WitnessStore witnessStore) throws IOException {
+    public ControllerClient(
+            Settings settings, ControllerPorts ports, WitnessStore witnessStore, FeatureLevelFile levelFile)
+            throws IOException {
+        this.levelFile = levelFile;
         this.settings = settings;
         this.ports = ports;
         this.witnessStore = witnessStore;
@@ -94,12 +105,12 @@ public final class ControllerClient implements AutoCloseable {
         nodeName = network.getLocalAddress().name();
         incarnationFile = new IncarnationFile(ports.getDisk(), ports.getDataDirectory());
         loop = ports.createEventLoop("controller-client");
-        heartbeatLoop = ports.createEventLoop("heartbeat");
         diskLoop = ports.createEventLoop("controller-client-disk");
         leaderRequests = new LeaderRequests(network, loop);
         subscription = new MetadataSubscription(
                 ports,
                 loop,
+                diskLoop,
                 leaderRequests,
                 ControllerSettings.getControllers(settings, network.getLocalAddress()),
                 witnessStore);
@@ -107,21 +118,30 @@ public final class ControllerClient implements AutoCloseable {
                 new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), loop);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
         subscription.getDivergence().thenAccept(failure -> eviction.complete(StoreException.from(failure)));
-        network.registerHandler(MessageTypes.PING, (_, _) -> CompletableFuture.completedFuture(new WireWriter(0)));
+        network.registerHandler(MessageTypes.PING, (_, _) -> Messenger.acknowledge());
         network.registerHandler(
                 MessageTypes.READ_WITNESS,
                 (_, _) -> CompletableFuture.supplyAsync(
-                        () -> witnessStore.getExactWitness().writeTo(new WireWriter().writeString(nodeName)), loop));
+                        () -> witnessStore.getExactWitness().writeTo(new WireWriter()), loop));
+        subscription.addListener((metadata, _) -> {
+            followFeatureLevel(metadata);
+            if (!witnessWriteScheduled.getAndSet(true)) {
+                diskLoop.schedule(WITNESS_DELAY_MILLIS, this::persistWitness);
+            }
+        });
         loop.execute(subscription::pollControllers);
-        heartbeatLoop.scheduleRepeated(Heartbeat.INTERVAL_MILLIS, this::sendHeartbeats);
+        Heartbeat.scheduleHeartbeats(network, nodeName, ports::getMonotonicMillis, this::sendHeartbeats);
         diskLoop.scheduleRepeated(USAGE_INTERVAL_MILLIS, this::reportUsage);
-        diskLoop.scheduleRepeated(WITNESS_INTERVAL_MILLIS, witnessStore::persistWitness);
     }
 
     /** Starts the client of a server process. */
-    public static ControllerClient start(Settings settings, Transport transport) throws IOException {
+    public static ControllerClient start(Settings settings, Transport transport, FeatureLevelFile levelFile)
+            throws IOException {
         return new ControllerClient(
-                settings, new LocalPorts(settings, transport), ControllerSettings.openWitnessStore(settings));
+                settings,
+                new LocalPorts(settings, transport),
+                ControllerSettings.openWitnessStore(settings),
+                levelFile);
     }
 
     /**
@@ -141,7 +161,8 @@ public final class ControllerClient implements AutoCloseable {
                 network.getLocalAddress().endpoint(),
                 httpEndpoint,
                 roles.contains("controller"),
-                roles.contains("data"));
+                roles.contains("data"),
+                levelFile.getRelease());
         long processId = ports.getRandom().nextLong();
         long startPosition = logPosition.getAsLong();
         return attemptRegistration(metadata -> {
@@ -173,7 +194,7 @@ public final class ControllerClient implements AutoCloseable {
         return leader == null ? null : leader.name();
     }
 
-    /** Completes if the node is removed, another process takes its name, or its metadata diverges. The process must exit. */
+    /** Completes if the node is removed, another process takes its name, its metadata diverges, or the feature level is beyond its release. The process must exit. */
     public CompletableFuture<StoreException> getEviction() {
         return eviction;
     }
@@ -196,6 +217,16 @@ public final class ControllerClient implements AutoCloseable {
     /** Supplies whether this node's disk is at its flood-stage watermark. */
     public void setFloodStage(BooleanSupplier atFloodStage) {
         floodStage = atFloodStage;
+    }
+
+    /** Supplies whether the search index of a local copy has caught up. It is polled, and must not block. */
+    public void setSearchReadiness(Predicate<ShardId> isSearchReady) {
+        searchReadiness = isSearchReady;
+    }
+
+    /** Returns whether this process has registered, and {@linkplain CatchUpTracker#hasCaughtUp its copies have caught up}. */
+    public boolean hasCaughtUp() {
+        return caughtUp.getAsBoolean();
     }
 
     /** Returns the first metadata that satisfies {@code condition}, or fails with {@link TimeoutException}. */
@@ -247,7 +278,7 @@ public final class ControllerClient implements AutoCloseable {
     /** Has this node marked {@link NodeState#STOPPING}. */
     public void announceShutdown() {
         stopping = true;
-        heartbeatLoop.execute(this::sendHeartbeats);
+        network.getIoLoop().execute(this::sendHeartbeats);
     }
 
     @Override
@@ -255,6 +286,30 @@ public final class ControllerClient implements AutoCloseable {
         ports.close();
         sendHeartbeats();
         witnessStore.persistWitness();
+    }
+
+    /** A failed write of the level is repeated with the next metadata, and the old formats are used meanwhile. */
+    private void followFeatureLevel(ClusterMetadata metadata) {
+        if (metadata.getNodes().isEmpty()) {
+            return; // The first registration decides the level of a new cluster.
+        }
+        try {
+            FeatureLevels.requireSupport(metadata, nodeName, levelFile.getRelease());
+        } catch (StoreException e) {
+            eviction.complete(e);
+            return;
+        }
+        int level = FeatureLevels.getClusterLevel(metadata);
+        network.setFeatureLevel(Math.max(level, levelFile.getLevel()));
+        if (!levelFile.hasReached(level)) {
+            diskLoop.execute(() -> {
+                try {
+                    levelFile.raiseLevel(level);
+                } catch (IOException e) {
+                    LOG.warn("cannot record feature level {} in the data directory: {}", level, e.toString());
+                }
+            });
+        }
     }
 
     private CompletableFuture<Committed> attemptRegistration(Function<ClusterMetadata, Command> commandFactory) {
@@ -274,7 +329,11 @@ public final class ControllerClient implements AutoCloseable {
 
     private long adoptIncarnation(long registeredIncarnation) {
         incarnation = registeredIncarnation;
-        heartbeatLoop.execute(this::sendHeartbeats);
+        var tracker = new CatchUpTracker(
+                nodeName, incarnation, loop, shardRequests, shardId -> searchReadiness.test(shardId));
+        caughtUp = tracker::hasCaughtUp;
+        subscription.addListener(tracker::followMetadata);
+        network.getIoLoop().execute(this::sendHeartbeats);
         subscription
                 .waitUntil(metadata -> {
                     NodeMetadata node = metadata.findNode(nodeName);
@@ -324,7 +383,13 @@ public final class ControllerClient implements AutoCloseable {
         }
     }
 
+    private void persistWitness() {
+        witnessWriteScheduled.set(false);
+        witnessStore.persistWitness();
+    }
+
     private void reportUsage() {
+        witnessStore.persistWitness(); // Repeats a failed write.
         try {
             NodeAddress leader = leaderRequests.getLeader();
             if (leader != null && !stopping) {

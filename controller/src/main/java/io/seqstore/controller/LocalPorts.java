@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,6 +41,7 @@ final class LocalPorts implements ControllerPorts, Network {
     private final Disk disk = new LocalDisk();
     private final Transport transport;
     private final Path dataDirectory;
+    private volatile boolean closed;
 
     LocalPorts(Settings settings, Transport transport) throws IOException {
         this.transport = transport;
@@ -54,15 +56,20 @@ final class LocalPorts implements ControllerPorts, Network {
                 1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         executors.add(executor);
-        return new EventLoop() {
-            @Override
-            public void execute(Runnable task) {
-                schedule(0, task);
-            }
+        return (delayMillis, task) -> executor.schedule(() -> runLogged(task), delayMillis, TimeUnit.MILLISECONDS);
+    }
 
-            @Override
-            public void schedule(long delayMillis, Runnable task) {
-                executor.schedule(() -> runLogged(task), delayMillis, TimeUnit.MILLISECONDS);
+    /** Deadlines are whole milliseconds of the monotonic clock, so equal ones share a wake-up. */
+    @Override
+    public EventLoop getIoLoop() {
+        return (delayMillis, task) -> {
+            long delayNanos = delayMillis * 1_000_000 - System.nanoTime() % 1_000_000;
+            try {
+                if (!closed) {
+                    transport.getControlEventLoop().schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
+                }
+            } catch (RejectedExecutionException _) {
+                LOG.debug("a task is discarded, because the transport is closed");
             }
         };
     }
@@ -142,12 +149,18 @@ final class LocalPorts implements ControllerPorts, Network {
     }
 
     @Override
+    public void setFeatureLevel(int level) {
+        transport.setFeatureLevel(level);
+    }
+
+    @Override
     public void setClusterUuid(String clusterUuid) {
         transport.setClusterUuid(clusterUuid);
     }
 
     @Override
     public synchronized void close() {
+        closed = true;
         executors.forEach(ScheduledExecutorService::shutdown);
         try {
             for (ScheduledExecutorService executor : executors) {

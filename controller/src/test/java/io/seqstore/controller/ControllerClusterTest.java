@@ -5,18 +5,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Checksums;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.NodeNameFile;
+import io.seqstore.controller.client.WitnessStore;
+import io.seqstore.controller.port.MemoryRuntimeRecord;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataLossReport;
 import io.seqstore.controller.server.FailureDetector;
+import io.seqstore.controller.server.RebalanceScheduler;
+import io.seqstore.controller.state.Command;
+import io.seqstore.storage.io.FeatureLevelFile;
 import io.seqstore.storage.io.LocalDisk;
+import io.seqstore.storage.io.MemoryDisk;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +34,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -264,6 +274,48 @@ class ControllerClusterTest {
                 .isInstanceOf(TimeoutException.class);
     }
 
+    /** A primary on a stalled disk must still be able to resign. */
+    @Test
+    void nodeWhoseDiskStallsOnANewIndexStillSendsCommands() throws Exception {
+        Settings settings = Settings.EMPTY
+                .withValue("node.name", "d")
+                .withValue("node.processors", 1)
+                .withValue("cluster.name", directory.getFileName())
+                .withValue(
+                        "cluster.controllers",
+                        cluster.getAddress(cluster.findLeader()) + ","
+                                + cluster.getAddress(cluster.findFollowers().getFirst()))
+                .withValue("path.data", directory.resolve("d"))
+                .withValue("transport.port", 0);
+        var disk = new MemoryDisk();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        try (Transport transport = Transport.start(settings, null);
+                var client = new ControllerClient(
+                        settings,
+                        new LocalPorts(settings, transport),
+                        new WitnessStore(disk, directory, new MemoryRuntimeRecord()),
+                        new FeatureLevelFile(new MemoryDisk(), directory, Release.CURRENT))) {
+            client.fetchLatestMetadata().join();
+            CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+            disk.setFaultHook((_, _) -> {
+                stalled.complete(true);
+                released.completeOnTimeout(false, 30, TimeUnit.SECONDS).join();
+            });
+            cluster.getAnyClient()
+                    .executeTransaction(List.of(new MetadataChange.CreateIndex("logs", Map.of(), "{}")))
+                    .join();
+            stalled.join();
+            client.executeCommand(new Command.SetDraining("a", true));
+            cluster.getAnyClient()
+                    .waitForMetadata(metadata -> metadata.getNode("a").draining(), Duration.ofSeconds(20))
+                    .join();
+            assertThat(client.getMetadata().findIndex("logs")).isNull();
+            released.complete(true);
+            client.waitForMetadata(metadata -> metadata.getNode("a").draining(), Duration.ofSeconds(20))
+                    .join();
+        }
+    }
+
     /** Each follower's queue holds a tick, then the read, then the last entries of the old leader. */
     @Test
     void newLeaderReadsTheVersionAfterItsQueuedEntries() throws InterruptedException {
@@ -274,7 +326,7 @@ class ControllerClusterTest {
         CompletableFuture<Boolean> released = new CompletableFuture<>();
         followers.forEach(
                 name -> cluster.getServer(name).getCore().getEventLoop().execute(released::join));
-        Thread.sleep(3 * FailureDetector.TICK_MILLIS);
+        Thread.sleep(RebalanceScheduler.INTERVAL_MILLIS + 2 * FailureDetector.TICK_MILLIS);
         List<CompletableFuture<Long>> versions = followers.stream()
                 .map(name -> cluster.getTransport(name)
                         .request(

@@ -2,7 +2,11 @@ package io.seqstore.controller;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
+import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.storage.io.FeatureLevelFile;
+import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -89,7 +93,10 @@ final class EmbeddedControllers implements AutoCloseable {
             }
             Transport transport = Transport.start(settings, null);
             ControllerServer server = ControllerServer.start(settings, transport, SNAPSHOT_INTERVAL);
-            ControllerClient client = ControllerClient.start(settings, transport);
+            ControllerClient client = ControllerClient.start(
+                    settings,
+                    transport,
+                    new FeatureLevelFile(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), Release.CURRENT));
             members.put(
                     name,
                     new Member(

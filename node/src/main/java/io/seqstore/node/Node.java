@@ -28,6 +28,7 @@ import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageSettings;
 import io.seqstore.storage.io.DirectoryLock;
+import io.seqstore.storage.io.FeatureLevelFile;
 import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.transport.Transport;
 import io.seqstore.transport.TransportTls;
@@ -80,8 +81,7 @@ public final class Node implements AutoCloseable {
         var levelFile = new FeatureLevelFile(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), Release.CURRENT);
         transport = Transport.start(settings, tls);
         resources.push(transport);
-        var levelTracker = new FeatureLevelTracker(levelFile, transport, fatalFailure::complete);
-        resources.push(levelTracker);
+        transport.setFeatureLevel(levelFile.getLevel());
         if (settings.get(NodeSettings.NODE_ROLES).contains("controller")) {
             ControllerMigration.migrateDirectory(settings, transport.getLocalAddress());
             ControllerServer server = ControllerServer.start(settings, transport);
@@ -89,10 +89,9 @@ public final class Node implements AutoCloseable {
             stopOnFailure(server.getStartup());
             stopOnFailure(server.getFailure());
         }
-        controller = ControllerClient.start(settings, transport);
+        controller = ControllerClient.start(settings, transport, levelFile);
         resources.push(controller);
         controller.getEviction().thenAccept(fatalFailure::complete);
-        controller.addListener((metadata, _) -> levelTracker.observeMetadata(metadata));
 
         Peers peers = new Peers(getName(), transport, controller::getMetadata);
         shards = new ShardRuntime(settings, peers, controller);
@@ -100,9 +99,10 @@ public final class Node implements AutoCloseable {
         IndexingService indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
-        shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
+        controller.setSearchReadiness(indexingService::isSearchReady);
+        shards.setBacklogSource(indexingService::getBacklogPercent);
 
-        writeService = new WriteService(peers, shards.getLoops(), shards.getPressureMonitor(), metricsRegistry);
+        writeService = new WriteService(peers, shards.getLoops(), shards.getFullDisks(), metricsRegistry);
         controller.addListener((metadata, delta) -> writeService.applyMetadata(metadata));
         getService = new GetService(
                 peers, shards.getLoops(), shards.getLocalCopies(), settings.get(NodeSettings.NODE_PROCESSORS));
@@ -117,6 +117,7 @@ public final class Node implements AutoCloseable {
         searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService);
         resources.push(searchService);
         searchService.registerMetrics(metricsRegistry);
+        getService.registerMetrics(metricsRegistry);
         controller.addListener(searchService::observeMetadata);
         NodeMetrics.registerMetrics(metricsRegistry, shards, adminService);
     }

@@ -26,6 +26,11 @@ final class DetachedCopyCleaner {
         this.host = host;
     }
 
+    /** Returns whether the last {@link #deleteExpiredCopies} found a detached copy. */
+    boolean hasCopies() {
+        return !firstSeenMillis.isEmpty();
+    }
+
     void deleteExpiredCopies() {
         CopyStorage storage = host.getPorts().storage();
         List<DetachedCopy> copies = storage.listDetachedCopies().stream()

@@ -39,6 +39,7 @@ final class LocalShard implements CopyExecutor {
     private final Consumer<LocalShard> flushScheduler;
     private final CopyReporter reporter;
     private State state;
+    private boolean busy;
     private @Nullable ShardMetadata shard;
     private int backgroundTaskCount;
     private long nextFileOperationMillis;
@@ -48,6 +49,9 @@ final class LocalShard implements CopyExecutor {
 
     /** See {@link CopyFilePolicy#mayCreateEmptyCopy}. */
     private long knownHistoryId;
+
+    /** Owned by {@link ShardQueue}. */
+    int queueBits;
 
     private sealed interface State {}
 
@@ -101,6 +105,25 @@ final class LocalShard implements CopyExecutor {
 
     boolean isIdle() {
         return !(state instanceof Open open) || open.copy().isIdle();
+    }
+
+    /** Determines whether the copy has a running timeout, and returns the change in the number of such copies. */
+    int updateBusyState() {
+        boolean wasBusy = busy;
+        busy = state instanceof Open(OpenCopy copy) && !copy.isQuiet() && !copy.isIdle();
+        return Boolean.compare(busy, wasBusy);
+    }
+
+    /** Returns whether the passage of time alone changes nothing. */
+    boolean isSettled() {
+        if (!(state instanceof Open(OpenCopy copy))) {
+            return isDeleted();
+        }
+        ShardMetadata current = copy.getContext().getShard();
+        return !copy.hasUnexpiredTombstones()
+                && current.assignedCopies().stream()
+                        .allMatch(assigned ->
+                                !assigned.retiring() && host.getMetadata().isCopyStarted(current, assigned.nodeName()));
     }
 
     @Nullable

@@ -122,6 +122,10 @@ final class OpenCopy {
         }
     }
 
+    boolean hasUnexpiredTombstones() {
+        return tombstoneExpiry.isPending();
+    }
+
     boolean isQuiet() {
         return context.getReads().isEmpty() && role.isQuiet();
     }
@@ -163,7 +167,7 @@ final class OpenCopy {
             return;
         }
         ShardMetadata shard = context.getShard();
-        boolean namedPrimary = shard.isPrimary(context.getNodeName(), context.getIncarnation());
+        boolean namedPrimary = context.isInSync() && context.getNodeName().equals(shard.primaryNode());
         if (shard.primaryTerm() <= log.getTerm()) {
             if (!namedPrimary && role instanceof PrimaryRole) {
                 resetRole("the controller revoked the primary role");

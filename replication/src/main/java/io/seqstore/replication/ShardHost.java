@@ -10,6 +10,7 @@ import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ReadQueue;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.CopyStatus;
@@ -17,18 +18,15 @@ import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
-import io.seqstore.replication.port.PeerConditions;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.replication.primary.PrimaryRole;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -37,23 +35,39 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entry point of the replication protocol: the copies that one event loop of a node owns.
  *
- * <p>A host is deterministic and single-threaded. Its driver reports any number of events, then calls {@link #flush},
- * which does their combined work: one acknowledgment, checkpoint and barrier per copy. Create it after the node has
+ * <p>A host is deterministic and single-threaded. Its driver calls {@link #advanceTime}, reports any number of events, then
+ * calls {@link #flush}, which does their combined work: one acknowledgment, checkpoint and barrier per copy. Create it after the node has
  * registered its incarnation; it opens nothing until it has metadata that includes the registration.
  */
 public final class ShardHost {
-    /** Idle copies are visited this often, without any message, to end retention windows and retry file operations. */
-    private static final long IDLE_SWEEP_MILLIS = 1_000;
+    /** The interval of ticks while a timeout is running. */
+    public static final long TICK_MILLIS = 25;
+
+    /** Unsettled copies are visited this often, without any message, to end retention windows and retry file operations. */
+    private static final long SWEEP_MILLIS = 1_000;
+
+    private static final long FULL_SWEEP_MILLIS = 30_000;
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final HostContext context;
     private final HostConfig config;
     private final Map<ShardId, LocalShard> shards = new LinkedHashMap<>();
-    private final LinkedHashSet<LocalShard> shardsToFlush = new LinkedHashSet<>();
-    private final Set<LocalShard> activeShards = new LinkedHashSet<>();
+    private final ShardQueue shardsToFlush = new ShardQueue(ShardQueue.Kind.FLUSH);
+
+    // Every event adds its shard to these three. It leaves one when a visit finds nothing to wait for.
+    private final ShardQueue syncingShards = new ShardQueue(ShardQueue.Kind.SYNC);
+    private final ShardQueue activeShards = new ShardQueue(ShardQueue.Kind.TICK);
+    private final ShardQueue unsettledShards = new ShardQueue(ShardQueue.Kind.SWEEP);
+
     private final DetachedCopyCleaner detachedCopyCleaner;
     private final LazyStateWriter stateWriter = new LazyStateWriter();
     private boolean started;
+    private int busyShardCount;
+    private long busyTickMillis = NO_DEADLINE;
+    private long probeRound;
     private long nextSweepMillis;
+    private long nextFullSweepMillis;
+    private long nextTickMillis;
     private @Nullable Exception logFailure;
     private @Nullable Runnable shutdownCallback;
 
@@ -117,26 +131,14 @@ public final class ShardHost {
 
     /** Reports that the node's WAL is fsynced through {@code position}. */
     public void onLogDurable(long position) {
-        for (LocalShard shard : activeShards) {
+        syncingShards.removeIf(shard -> {
             OpenCopy copy = shard.findOpenCopy();
-            if (copy != null && copy.getContext().getLog().onLogDurable(position)) {
-                shardsToFlush.add(shard);
+            CopyLog log = copy == null ? null : copy.getContext().getLog();
+            if (log != null && log.onLogDurable(position)) {
+                scheduleFlush(shard);
             }
-        }
-    }
-
-    /** Reports how long one group commit of the node's WAL waited for the disk. */
-    public void onLogSynced(long durationMillis) {
-        context.getSlowDiskDetector().recordLocalSync(durationMillis, context.getNowMillis());
-    }
-
-    public void setPeerConditions(PeerConditions conditions) {
-        context.setPeerConditions(conditions);
-    }
-
-    /** Returns the nodes with a copy that lagged or did not answer since the last call. The driver measures their links. */
-    public Set<String> drainLaggingNodes() {
-        return context.drainLaggingNodes();
+            return !shardsToFlush.contains(shard) && (log == null || !log.hasPendingSync());
+        });
     }
 
     /** Fails every copy, until the process restarts, after a failed write or fsync of the WAL. */
@@ -153,26 +155,35 @@ public final class ShardHost {
         }
     }
 
-    /** Checks the timeouts of the copies that have any. Call it every 10 to 50 ms. */
+    /** Reads the clock. Time beyond {@link #getNextTickMillis} counts only briefly, because the process was paused. */
+    public void advanceTime() {
+        context.advanceTime(nextTickMillis);
+    }
+
+    /** Returns the monotonic time at which {@link #tick} is due. Each flush can change it. */
+    public long getNextTickMillis() {
+        return context.toClockMillis(nextTickMillis);
+    }
+
+    /** Checks the timeouts of the copies that have any. An early call is harmless. */
     public void tick() {
-        long previousProbeRound = context.getNowMillis() / Timeouts.PROBE_INTERVAL_MILLIS;
-        context.advanceTime();
-        boolean probesDue = context.getNowMillis() / Timeouts.PROBE_INTERVAL_MILLIS > previousProbeRound;
+        long nowMillis = context.getNowMillis();
+        boolean probesDue = nowMillis / Timeouts.PROBE_INTERVAL_MILLIS > probeRound;
+        probeRound = nowMillis / Timeouts.PROBE_INTERVAL_MILLIS;
+        busyTickMillis = NO_DEADLINE;
         activeShards.removeIf(shard -> !shardsToFlush.contains(shard) && shard.isIdle());
-        for (LocalShard shard : activeShards) {
+        activeShards.forEach(shard -> {
             OpenCopy copy = shard.findOpenCopy();
             if (probesDue || copy == null || !copy.isQuiet()) {
                 shard.runOnOpenCopy(OpenCopy::tick);
             }
+        });
+        boolean sweepDue = nowMillis >= nextSweepMillis;
+        if (sweepDue) {
+            sweepShards();
         }
-        if (context.getNowMillis() >= nextSweepMillis) {
-            nextSweepMillis = context.getNowMillis() + IDLE_SWEEP_MILLIS;
-            shards.values().forEach(this::scheduleFlush);
-            if (started) {
-                detachedCopyCleaner.deleteExpiredCopies();
-            }
-            updateCatchUpWeight();
-        } else if (context.getReplayTracker().isAnyReplayActive(context.getNowMillis())) {
+        if ((sweepDue && !unsettledShards.isEmpty())
+                || context.getReplayTracker().isAnyReplayActive(nowMillis)) {
             updateCatchUpWeight();
         }
     }
@@ -180,12 +191,23 @@ public final class ShardHost {
     /** Acts on all events since the last flush. */
     public void flush() {
         flushScheduledShards();
+        context.getFlowControl().serveWaitingShards(context.getNowMillis(), this::flushScheduledShards);
         stateWriter.writeStatesIfDue(context.getNowMillis());
         flushScheduledShards();
+        planNextTick();
     }
 
-    /** Executes one attempt of a write if this node has the primary of the attempt's term. The callback runs once. */
-    public void write(ShardId shardId, WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback) {
+    /**
+     * Executes one attempt of a write if this node has the primary of the attempt's term. The callback runs once.
+     *
+     * @param timeoutMillis how long the coordinator waits for the answer
+     */
+    public void write(
+            ShardId shardId,
+            WriteRequest request,
+            WriteAttempt attempt,
+            long timeoutMillis,
+            Consumer<AttemptResult> callback) {
         OpenCopy copy = activateCopy(shardId);
         PrimaryRole primary =
                 copy == null || copy.getContext().getLog().getTerm() != attempt.term() ? null : copy.findPrimaryRole();
@@ -193,7 +215,7 @@ public final class ShardHost {
             callback.accept(new AttemptResult.Rejected(StoreException.ofUnavailableShard("node " + config.nodeName()
                     + " is not the primary of shard " + shardId + " in term " + attempt.term())));
         } else {
-            primary.enqueueWrite(request, attempt, callback);
+            primary.enqueueWrite(request, attempt, timeoutMillis, callback);
         }
     }
 
@@ -238,13 +260,13 @@ public final class ShardHost {
     }
 
     private void flushScheduledShards() {
-        while (!shardsToFlush.isEmpty()) {
-            LocalShard shard = shardsToFlush.removeFirst();
+        for (LocalShard shard = shardsToFlush.poll(); shard != null; shard = shardsToFlush.poll()) {
             if (logFailure != null) {
                 shard.failCopy(logFailure);
             }
             shard.flush();
             stateWriter.inspectShard(shard, context.getNowMillis());
+            busyShardCount += shard.updateBusyState();
             if (shard.isDeleted()) {
                 shards.remove(shard.getShardId(), shard);
             }
@@ -259,8 +281,35 @@ public final class ShardHost {
 
     private void scheduleFlush(LocalShard shard) {
         if (shardsToFlush.add(shard)) {
+            syncingShards.add(shard);
             activeShards.add(shard);
+            unsettledShards.add(shard);
         }
+    }
+
+    private void sweepShards() {
+        long nowMillis = context.getNowMillis();
+        nextSweepMillis = nowMillis + SWEEP_MILLIS;
+        unsettledShards.removeIf(LocalShard::isSettled);
+        if (nowMillis >= nextFullSweepMillis) {
+            nextFullSweepMillis = nowMillis + FULL_SWEEP_MILLIS;
+            shards.values().forEach(unsettledShards::add);
+        }
+        unsettledShards.forEach(this::scheduleFlush);
+        if (started) {
+            detachedCopyCleaner.deleteExpiredCopies();
+        }
+    }
+
+    private void planNextTick() {
+        long nowMillis = context.getNowMillis();
+        boolean busy = busyShardCount > 0 || context.getReplayTracker().isAnyReplayActive(nowMillis);
+        busyTickMillis = busy ? Math.min(busyTickMillis, nowMillis + TICK_MILLIS) : NO_DEADLINE;
+        long probeMillis = activeShards.isEmpty() ? NO_DEADLINE : (probeRound + 1) * Timeouts.PROBE_INTERVAL_MILLIS;
+        long sweepMillis =
+                unsettledShards.isEmpty() && !detachedCopyCleaner.hasCopies() ? nextFullSweepMillis : nextSweepMillis;
+        nextTickMillis =
+                Math.min(Math.min(busyTickMillis, stateWriter.getDeadlineMillis()), Math.min(probeMillis, sweepMillis));
     }
 
     /** Returns the copy if it can take a request, which the next flush will then act on. */

@@ -7,6 +7,7 @@ final class TombstoneExpiry {
     private final CopyContext copy;
     private long sampledCheckpoint;
     private long sampleMillis;
+    private long expiredCheckpoint = -1;
 
     TombstoneExpiry(CopyContext copy) {
         this.copy = copy;
@@ -16,8 +17,13 @@ final class TombstoneExpiry {
     void expireIfDue() {
         if (copy.getNowMillis() - sampleMillis >= copy.getIndex().settings().getGcDeletesMillis()) {
             copy.getLog().getStore().expireTombstones(sampledCheckpoint);
+            expiredCheckpoint = sampledCheckpoint;
             sampleCheckpoint();
         }
+    }
+
+    boolean isPending() {
+        return expiredCheckpoint < copy.getLog().getGlobalCheckpoint();
     }
 
     private void sampleCheckpoint() {

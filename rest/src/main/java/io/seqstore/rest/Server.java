@@ -10,7 +10,9 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.LifecycleService;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.node.snapshot.SnapshotScheduler;
 import io.seqstore.node.snapshot.SnapshotService;
+import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.rest.allocation.AllocationEndpoints;
 import io.seqstore.rest.cat.CatEndpoints;
 import io.seqstore.rest.cluster.FeatureLevelEndpoints;
@@ -18,6 +20,7 @@ import io.seqstore.rest.cluster.HealthEndpoint;
 import io.seqstore.rest.cluster.InfoEndpoints;
 import io.seqstore.rest.cluster.NodeStatistics;
 import io.seqstore.rest.cluster.StatisticsEndpoints;
+import io.seqstore.rest.cluster.TaskEndpoints;
 import io.seqstore.rest.document.GetEndpoints;
 import io.seqstore.rest.document.WriteEndpoints;
 import io.seqstore.rest.http.HttpLimits;
@@ -37,11 +40,14 @@ import io.seqstore.rest.search.SearchEndpoints;
 import io.seqstore.rest.security.NodeSecurity;
 import io.seqstore.rest.security.SecurityEndpoints;
 import io.seqstore.rest.snapshot.SnapshotEndpoints;
+import io.seqstore.rest.snapshot.SnapshotPolicyEndpoints;
 import io.seqstore.storage.NodeStorage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -53,7 +59,7 @@ public final class Server implements AutoCloseable {
                     Node.SETTINGS,
                     HttpLimits.ALL,
                     NodeSecurity.SETTINGS,
-                    List.of(SnapshotService.ALLOWED_ROOTS),
+                    BlobStores.SETTINGS,
                     List.of(InfoEndpoints.COMPATIBLE_VERSION, LifecycleService.POLL_INTERVAL))
             .flatMap(List::stream)
             .toList();
@@ -65,6 +71,7 @@ public final class Server implements AutoCloseable {
     private final HttpServices services;
     private final LifecycleService lifecycle;
     private final HttpServer httpServer;
+    private final ExecutorService pipelineWorkers;
     private final CompletableFuture<Boolean> membership = new CompletableFuture<>();
 
     /** Validates {@code settings} and returns once the node listens for HTTP. It joins its cluster in the background. */
@@ -86,6 +93,9 @@ public final class Server implements AutoCloseable {
         int processorCount = settings.get(NodeSettings.NODE_PROCESSORS);
         Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
         RolloverService rollover = new RolloverService(catalog, node.getAdminService());
+        pipelineWorkers = Executors.newFixedThreadPool(
+                processorCount,
+                Thread.ofPlatform().name("pipeline-", 0).daemon().factory());
         HttpLimits limits = HttpLimits.from(settings);
         services = new HttpServices(
                 new Router(),
@@ -95,11 +105,16 @@ public final class Server implements AutoCloseable {
                 RequestResources.createForReads(limits, processorCount),
                 new HttpStatistics(),
                 node.getTransport().getBusyPolling());
+        SnapshotService snapshots = new SnapshotService(node, catalog);
+        SnapshotScheduler snapshotScheduler = new SnapshotScheduler(snapshots, catalog.getMetadataAccess());
         registerEndpoints(catalog, rollover);
+        new SnapshotEndpoints(snapshots).register(services.router());
+        new SnapshotPolicyEndpoints(snapshotScheduler).register(services.router());
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
         httpServer = new HttpServer(address, processorCount, security.createHttpTls(), services);
-        lifecycle = new LifecycleService(settings, catalog, rollover);
+        lifecycle = new LifecycleService(
+                settings, catalog, rollover, snapshotScheduler::startDuePolicies, node.getMetricsRegistry());
         node.joinCluster(getHttpEndpoint()).thenRun(() -> membership.complete(true));
         LOGGER.info("node [{}] serves HTTP on {}", node.getName(), getHttpEndpoint());
     }
@@ -117,20 +132,21 @@ public final class Server implements AutoCloseable {
                         catalog,
                         node.getWriteService(),
                         node.getSearchService()::refreshShards,
-                        services.writeResources().workers(),
+                        pipelineWorkers,
                         services.limits().maxDocumentBytes())
                 .register(router);
         new GetEndpoints(metadataAccess, node.getGetService(), services.busyPolling()).register(router);
         new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
         SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
         new SecurityEndpoints(metadataAccess).register(router);
-        new SnapshotEndpoints(new SnapshotService(node, catalog)).register(router);
         new AliasEndpoints(catalog).register(router);
         new TemplateEndpoints(metadataAccess).register(router);
         new DataStreamEndpoints(catalog, rollover).register(router);
         new ReplicationEndpoints(catalog, node.getAdminService()).register(router);
         new InfoEndpoints(node.getSettings(), metadataAccess).register(router);
-        new StatisticsEndpoints(node, catalog, nodeStatistics).register(router);
+        StatisticsEndpoints statistics = new StatisticsEndpoints(node, catalog, nodeStatistics);
+        statistics.register(router);
+        new TaskEndpoints(node, statistics, router.getRunningTasks()).register(router);
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
         MonitoringHandlers.register(router, node, metadataAccess);
     }
@@ -178,7 +194,8 @@ public final class Server implements AutoCloseable {
         node.leaveCluster();
         httpServer.close();
         node.close();
-        services.writeResources().workers().shutdown();
-        services.readResources().workers().shutdown();
+        pipelineWorkers.shutdown();
+        services.writeResources().workers().close();
+        services.readResources().workers().close();
     }
 }

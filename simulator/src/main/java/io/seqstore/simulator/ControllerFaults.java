@@ -29,7 +29,8 @@ final class ControllerFaults {
         ONE_WAY_PARTITION,
         EMPTY_DISK,
         OLD_DISK,
-        DISK_ERROR
+        DISK_ERROR,
+        VOTER_CHANGE
     }
 
     ControllerFaults(SimulatedCluster cluster, ControllerGroup group, Consumer<Runnable> undoScheduler) {
@@ -92,15 +93,13 @@ final class ControllerFaults {
                                 : cluster.getNetwork().blockLink(peer, machine.getName()));
             }
             case EMPTY_DISK, OLD_DISK -> replaceDisk(machine, kind == Kind.OLD_DISK);
+            case VOTER_CHANGE -> group.changeVoters(machine, scheduler.drawBoolean(0.5));
             case DISK_ERROR -> machine.failFileOperation(scheduler.getRandom().nextInt(10));
         }
     }
 
     private void replaceDisk(ControllerMachine machine, boolean fromImage) {
-        long replacedCount = machines.stream()
-                .filter(other -> other.equals(machine) || other.isDiskReplaced())
-                .count();
-        if (replacedCount <= (machines.size() - 1) / 2) {
+        if (group.toleratesDiskLoss(machine)) {
             if (scheduler.drawBoolean(0.5)) {
                 machine.cutPower();
             }

@@ -6,6 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.CopyStatus;
@@ -43,6 +44,11 @@ final class LivenessCheck {
         if (cluster.hasIndex()) {
             cluster.runUntilConverged();
             cluster.getShardIds().forEach(this::checkRequestsSucceed);
+            cluster.runUntil(
+                    "every copy is search-ready",
+                    () -> cluster.getShardIds().stream()
+                            .flatMap(shardId -> cluster.getShard(shardId).assignedCopies().stream())
+                            .noneMatch(AssignedCopy::indexBehind));
             cluster.runUntil(
                     "all history is released",
                     () -> cluster.getShardIds().stream().allMatch(this::isHistoryReleased));

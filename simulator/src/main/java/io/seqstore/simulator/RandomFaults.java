@@ -37,6 +37,7 @@ final class RandomFaults {
     private final SimulatedController controller;
     private final List<Kind> enabledKinds = new ArrayList<>();
     private final @Nullable ControllerFaults controllerFaults;
+    private final @Nullable UpgradeFaults upgradeFaults;
     private final long maxFaultMillis;
     private boolean repaired;
 
@@ -81,6 +82,8 @@ final class RandomFaults {
         controllerFaults = controller instanceof ControllerGroup group
                 ? new ControllerFaults(cluster, group, this::scheduleUndo)
                 : null;
+        upgradeFaults =
+                scheduler.drawBoolean(controllerFaults == null ? 0.05 : 0.3) ? new UpgradeFaults(cluster) : null;
         maxFaultMillis = scheduler.drawElement(List.of(200, 1_000, 6_000));
         enabledKinds.add(
                 scheduler.drawElement(List.of(Kind.KILL, Kind.FALSE_SUSPICION, Kind.STALE_METADATA, Kind.HANDOFF)));
@@ -97,6 +100,9 @@ final class RandomFaults {
         repaired = true;
         cluster.getNetwork().setConditions(SimulatedNetwork.Conditions.RELIABLE);
         cluster.getNetwork().unblockAllLinks();
+        if (upgradeFaults != null) {
+            upgradeFaults.repairMachines();
+        }
         controller.repairControllers();
         cluster.setReplicaCount(cluster.getSpec().replicaCount());
         for (SimulatedNode node : cluster.getNodes()) {
@@ -118,6 +124,10 @@ final class RandomFaults {
     /** Injects one of the enabled faults, or starts {@code node} if it is not running. */
     void injectFault(ShardId shardId, SimulatedNode node) {
         if (repaired || !cluster.hasIndex()) {
+            return;
+        }
+        if (upgradeFaults != null && scheduler.drawBoolean(0.3)) {
+            upgradeFaults.injectFault();
             return;
         }
         if (controllerFaults != null && scheduler.drawBoolean(0.4)) {
@@ -185,8 +195,13 @@ final class RandomFaults {
                 scheduleUndo(() -> node.setDiskState(DiskState.NORMAL));
             }
             case SLOW_DISK -> {
-                node.setSyncMillis(scheduler.drawElement(List.of(30, 300, 2_500)));
-                scheduleUndo(() -> node.setSyncMillis(1));
+                int delayMillis = scheduler.drawElement(List.of(30, 300, 2_500));
+                node.setSyncMillis(delayMillis);
+                node.setBacklogPercent(delayMillis / 4);
+                scheduleUndo(() -> {
+                    node.setSyncMillis(1);
+                    node.setBacklogPercent(0);
+                });
             }
             case DISK_ERROR -> node.failFileOperation(scheduler.getRandom().nextInt(20));
             case CORRUPTION -> process.reportCorruption(shardId);

@@ -57,7 +57,7 @@ public final class Simulation {
         ReplicationLimits limits = new ReplicationLimits(
                 // The largest window makes request ids old enough to expire after one promotion.
                 scheduler.drawElement(List.of(RandomWorkload.MAX_ITEM_COUNT, 8, 32, ReplicationLimits.WINDOW, 1 << 20)),
-                scheduler.drawElement(List.of(100, 1 << 20, 1 << 20)),
+                scheduler.drawElement(List.of(4_000, 1 << 20, 1 << 20)),
                 scheduler.drawElement(List.of(1, 500, 1 << 20)),
                 scheduler.drawElement(List.of(200, 1 << 20)),
                 1 << 20,

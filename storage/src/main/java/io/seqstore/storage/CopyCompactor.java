@@ -3,10 +3,13 @@ package io.seqstore.storage;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.storage.history.Compaction;
 import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.history.SegmentRewriter;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdRunMerger;
 import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.sealed.RangeSealer;
+import io.seqstore.storage.view.Decoder;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +36,9 @@ final class CopyCompactor {
     /** Held by whatever replaces existing files: a merge, a compaction, an installation or closing. */
     private final ReentrantLock rewriteLock = new ReentrantLock();
 
+    /** Excludes sealing, which may run during a merge. It is taken after {@link #rewriteLock}. */
+    private final ReentrantLock segmentLock;
+
     private volatile @Nullable DerivedData derivedData;
 
     private volatile long expiredTombstoneSeqNo = -1;
@@ -48,7 +54,9 @@ final class CopyCompactor {
             CopyGuard guard,
             LoggedState log,
             StableHistory history,
-            CopyWriter writer) {
+            CopyWriter writer,
+            ReentrantLock segmentLock) {
+        this.segmentLock = segmentLock;
         this.directory = directory;
         this.context = context;
         this.guard = guard;
@@ -92,19 +100,21 @@ final class CopyCompactor {
         expiredTombstoneSeqNo = seqNo;
     }
 
-    /** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
+    /** Runs {@code action}, which may replace any file, once no merge, compaction or sealing is running. */
     void runExclusively(CopyGuard.IoAction action) throws IOException {
         rewriteLock.lock();
+        segmentLock.lock();
         try {
             resetScan();
             action.run();
         } finally {
+            segmentLock.unlock();
             rewriteLock.unlock();
         }
     }
 
     void compact(long nowMillis) throws IOException {
-        if (history.getObsoleteOperationCount() > 0 && !hasSpaceForCompaction()) {
+        if (history.getObsoleteOperationCount() > 0 && !hasSpaceFor(history.getSizeBytes())) {
             throw new IOException("the disk lacks the free space to compact " + directory.path());
         }
         runExclusively(() -> guard.runMutation(() -> runCompaction(nowMillis)));
@@ -113,15 +123,43 @@ final class CopyCompactor {
     void mergeRunsIfDue() {
         runIfUnlocked(() -> {
             List<IdRun> runs = IdRunMerger.selectRuns(history.getFiles().runs());
-            if (!runs.isEmpty()) {
-                IdRun mergedRun = IdRunMerger.mergeRuns(directory, runs, entry -> {
-                    checkNotCancelled();
-                    return true;
-                });
-                FaultPoints.hit("compaction.runs_merged");
-                writer.commitMerge(runs, mergedRun);
+            if (runs.isEmpty()) {
+                runs = history.getFiles().runs().stream()
+                        .filter(run -> !run.getInfo().hasShortHashes() && isWorthReferences(List.of(run)))
+                        .limit(1)
+                        .toList();
             }
+            mergeRuns(runs, isWorthReferences(runs));
         });
+    }
+
+    /** Merges the flushed id entries into one run of references. */
+    void mergeAllRuns() throws IOException {
+        runExclusively(
+                () -> guard.runMutation(() -> mergeRuns(history.getFiles().runs(), true)));
+    }
+
+    /** A lookup that finds a reference reads its operation, so only large runs of rarely overwritten documents have them. */
+    private boolean isWorthReferences(List<IdRun> runs) {
+        return runs.stream().mapToLong(run -> run.getInfo().entryCount()).sum() >= context.config.rangeBytes() / 32
+                && 16 * history.getObsoleteOperationCount() <= history.getLiveDocumentCount();
+    }
+
+    void mergeRuns(List<IdRun> runs, boolean writesReferences) throws IOException {
+        if (!runs.isEmpty()
+                && hasSpaceFor(runs.stream().mapToLong(IdRun::getSizeBytes).sum())) {
+            long unreplayableSeqNo = history.getFiles().unreplayableSeqNo();
+            IdRun mergedRun = IdRunMerger.mergeRuns(directory, runs, entry -> {
+                checkNotCancelled();
+                // Compaction may have dropped the first operation of a request.
+                return writesReferences
+                                && (!entry.isRequest() || entry.decodeValue().seqNo() > unreplayableSeqNo)
+                        ? entry.toReference()
+                        : entry;
+            });
+            FaultPoints.hit("compaction.runs_merged");
+            writer.commitMerge(runs, mergedRun);
+        }
     }
 
     /**
@@ -143,18 +181,20 @@ final class CopyCompactor {
                     getLimitSeqNo(), files.segments().getLast().getInfo().lastSeqNo());
             scannedSeqNo = Math.max(scannedSeqNo, files.compactedSeqNo());
             if (limitSeqNo > scannedSeqNo) {
-                Compaction.findDroppable(files, scannedSeqNo + 1, limitSeqNo, seqNo -> droppableCount++);
+                try (Decoder decoder = history.acquireDecoder()) {
+                    Compaction.findDroppable(files, scannedSeqNo + 1, limitSeqNo, decoder, seqNo -> droppableCount++);
+                }
                 scannedSeqNo = limitSeqNo;
             }
-            if (droppableCount >= threshold && limitSeqNo == scannedSeqNo && hasSpaceForCompaction()) {
-                runCompaction(nowMillis);
+            if (droppableCount >= threshold && limitSeqNo == scannedSeqNo && hasSpaceFor(history.getSizeBytes())) {
+                runExclusively(() -> runCompaction(nowMillis));
             }
         });
     }
 
     /** The output can be nearly as large as the input, and a full disk would fail the log of every copy. */
-    private boolean hasSpaceForCompaction() throws IOException {
-        return directory.disk().getUsableBytes(directory.path()) >= history.getSizeBytes() + context.config.walBytes();
+    private boolean hasSpaceFor(long inputBytes) throws IOException {
+        return directory.disk().getUsableBytes(directory.path()) >= inputBytes + context.config.walBytes();
     }
 
     private void runCompaction(long nowMillis) throws IOException {
@@ -164,15 +204,20 @@ final class CopyCompactor {
             writer.flush();
             return;
         }
-        Manifest input = writer.flushAndSeal();
+        Manifest input = writer.flushAndFinishSegment();
         long limitSeqNo;
         synchronized (leases) {
             limitSeqNo = Math.min(getLimitSeqNo(), input.state().globalCheckpoint());
         }
         Compaction compaction =
                 new Compaction(input.files(), limitSeqNo, expiredTombstoneSeqNo, this::checkNotCancelled);
-        if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis)) {
-            return;
+        try (Decoder decoder = history.acquireDecoder();
+                RangeSealer sealer = context.sealers.acquireSealer()) {
+            SegmentRewriter rewriter =
+                    new SegmentRewriter(context.config.segmentBytes(), context.sealingPolicy, sealer, decoder);
+            if (!compaction.writeFiles(directory, rewriter, nowMillis)) {
+                return;
+            }
         }
         FaultPoints.hit("compaction.before_manifest");
         if (!publishIfAllowed(compaction, input.files(), limitSeqNo)) {

@@ -111,7 +111,7 @@ final class CopyDirectories {
                         directory.path() + " is older than the write-ahead log: its manifest has walPosition="
                                 + manifest.walPosition() + ", expected at least " + flushedPosition);
             }
-            Set<Path> listedPaths = verifyFileLengths(directory, manifest.files());
+            Set<Path> listedPaths = restoreFileLengths(directory, manifest.files());
             for (String name : names) {
                 if (CopyDirectory.isDataFileName(name)
                         && !listedPaths.contains(directory.path().resolve(name))) {
@@ -162,16 +162,23 @@ final class CopyDirectories {
         }
     }
 
-    private Set<Path> verifyFileLengths(CopyDirectory directory, FileSet files) throws IOException {
+    private Set<Path> restoreFileLengths(CopyDirectory directory, FileSet files) throws IOException {
         Set<Path> paths = new HashSet<>();
         for (DataFile dataFile : files.getFiles()) {
             for (DataFile.Part part : dataFile.getParts()) {
                 Path path = directory.resolveDataFile(dataFile.getFileNumber(), part.extension());
                 paths.add(path);
+                long length;
                 try (DiskFile file = disk.openForRead(path)) {
-                    if (file.getSize() < part.length()) {
-                        throw new CorruptDataException(
-                                path + " has " + file.getSize() + " bytes, expected " + part.length());
+                    length = file.getSize();
+                }
+                if (length < part.length()) {
+                    throw new CorruptDataException(path + " has " + length + " bytes, expected " + part.length());
+                }
+                if (length > part.length()) {
+                    // Nothing may append to the file again, and compaction would then never erase these bytes.
+                    try (DiskFile file = disk.openForWrite(path)) {
+                        file.truncate(part.length());
                     }
                 }
             }

@@ -98,11 +98,16 @@ final class CopyGuard {
 
     /** Runs an action that changes the copy. Any exception may leave the change incomplete, and so fails the copy. */
     void runMutation(IoAction action) {
+        var _ = callMutation(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    /** As {@link #runMutation}, with a result. */
+    <T> T callMutation(IoSupplier<T> supplier) {
         try {
-            var _ = callGuarded(() -> {
-                action.run();
-                return true;
-            });
+            return callGuarded(supplier);
         } catch (CancellationException e) {
             throw e;
         } catch (RuntimeException e) {

@@ -2,13 +2,14 @@ package io.seqstore.storage;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
-import io.seqstore.common.batch.Batch;
-import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.batch.Operation;
 import io.seqstore.replication.log.BatchTail;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.OpenFileCache;
 import io.seqstore.storage.segment.SegmentScanner;
+import io.seqstore.storage.view.Decoder;
+import io.seqstore.storage.view.OperationView;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WalRecord;
 import io.seqstore.storage.wal.WalVisitor;
@@ -24,7 +25,7 @@ public final class CopySalvage {
     private final ShardId shardId;
     private final Consumer<StoredOperation> operationConsumer;
     private final Consumer<String> damageListener;
-    private final SourceReader sourceReader = new SourceReader();
+    private final Decoder decoder = new Decoder.Pool(0).acquireDecoder();
     private final BatchTail unflushedBatches = new BatchTail();
     private long nextSeqNo;
 
@@ -65,7 +66,7 @@ public final class CopySalvage {
                     Math.max(flushedPosition, range.startPosition()),
                     range.endPosition());
         }
-        salvage.unflushedBatches.getBatches().forEach(salvage::readBatch);
+        salvage.unflushedBatches.getBatches().forEach(batch -> salvage.readEntry(salvage.decoder.openBatch(batch)));
     }
 
     public static Path getDataDirectory(Path copyPath) {
@@ -105,11 +106,11 @@ public final class CopySalvage {
             damageListener.accept("cannot read the manifest, so all segment files are read: " + e.getMessage());
         }
         List<SegmentScanner> scanners = manifest == null
-                ? SegmentScanner.listAllFiles(directory)
+                ? SegmentScanner.listAllFiles(directory, decoder)
                 : manifest.files().segments().stream()
                         .map(segment -> SegmentScanner.of(directory, segment.getInfo()))
                         .toList();
-        scanners.forEach(scanner -> scanner.scanBatches(this::readBatch, damageListener));
+        scanners.forEach(scanner -> scanner.scanEntries(decoder, this::readEntry, damageListener));
         return manifest == null ? 0 : manifest.walPosition();
     }
 
@@ -138,15 +139,32 @@ public final class CopySalvage {
         }
     }
 
-    private void readBatch(Batch batch) {
-        for (int index = batch.findCeilingIndex(nextSeqNo); index < batch.getOperationCount(); index++) {
+    private void readEntry(OperationView view) {
+        int lostCount = 0;
+        String reason = "";
+        for (int index = 0; view.getLastSeqNo() >= nextSeqNo && index < view.getOperationCount(); index++) {
             try {
-                operationConsumer.accept(HistoryReader.extractOperation(batch, index, sourceReader));
+                readOperation(view, index, view.getOperation(index));
+            } catch (CorruptDataException e) {
+                lostCount++;
+                reason = e.getReason();
+            }
+        }
+        if (lostCount > 0) {
+            damageListener.accept(
+                    "lost " + lostCount + " operations at or before _seq_no=" + view.getLastSeqNo() + ": " + reason);
+        }
+    }
+
+    private void readOperation(OperationView view, int index, Operation operation) {
+        if (operation.seqNo() >= nextSeqNo) {
+            try {
+                operationConsumer.accept(HistoryReader.extractOperation(view, index));
             } catch (CorruptDataException e) {
                 damageListener.accept(
-                        "lost _id=" + batch.getId(index) + ", _seq_no=" + batch.getSeqNo(index) + ": " + e.getReason());
+                        "lost _id=" + operation.getId() + ", _seq_no=" + operation.seqNo() + ": " + e.getReason());
             }
-            nextSeqNo = batch.getSeqNo(index) + 1;
+            nextSeqNo = operation.seqNo() + 1;
         }
     }
 }

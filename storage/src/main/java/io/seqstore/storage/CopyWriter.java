@@ -9,7 +9,10 @@ import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.segment.Segment;
 import io.seqstore.storage.segment.SegmentAppender;
+import io.seqstore.storage.view.Decoder;
+import io.seqstore.storage.view.OperationView;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,6 +25,11 @@ final class CopyWriter implements Closeable {
     private final CopyGuard guard;
     private final LoggedState log;
     private final StableHistory history;
+
+    /** Segments that sealing replaced, and that the durable manifest still lists. */
+    private final List<Segment> replacedSegments = new ArrayList<>();
+
+    private volatile long replacedBytes;
     private SegmentAppender appender;
     private Manifest manifest;
 
@@ -64,8 +72,8 @@ final class CopyWriter implements Closeable {
     }
 
     /** Flushes, and directs later batches to a new segment, so that the files of the result no longer change. */
-    synchronized Manifest flushAndSeal() {
-        guard.runMutation(() -> commitManifest(appender::sealSegment));
+    synchronized Manifest flushAndFinishSegment() {
+        guard.runMutation(() -> commitManifest(appender::finishSegment));
         return manifest;
     }
 
@@ -79,8 +87,78 @@ final class CopyWriter implements Closeable {
     /** Makes a compaction of the first {@code segmentCount} segments visible. The next flush commits it. */
     synchronized void publishCompaction(Compaction compaction, int segmentCount) {
         guard.checkUsable();
-        appender.replacePrefix(segmentCount, compaction.getOutputSegments());
+        appender.replaceSegments(0, segmentCount, compaction.getOutputSegments());
         history.publishFiles(compaction.applyTo(history.getFiles()));
+    }
+
+    /**
+     * Makes {@code sealedSegments}, which are synced, the place of the operations in an inclusive range. The next flush commits
+     * that; until then a restart uses the previous files and the log.
+     *
+     * @param fromSeqNo follows the end of a segment, or is 0
+     * @param extendsPrevious whether the first of {@code sealedSegments} replaces the segment before the range
+     */
+    synchronized void publishSealedSegments(
+            long fromSeqNo, long toSeqNo, long operationCount, List<Segment> sealedSegments, boolean extendsPrevious)
+            throws IOException {
+        guard.checkUsable();
+        FileSet files = history.getFiles();
+        int startIndex = files.findCeilingIndex(fromSeqNo);
+        int endIndex = files.findCeilingIndex(toSeqNo + 1);
+        if (startIndex < files.segments().size()) {
+            checkStartsAt(files.segments().get(startIndex), fromSeqNo);
+        }
+        List<Segment> obsolete = files.segments().subList(startIndex, endIndex);
+        long remainingCount = operationCount - files.withSegments(obsolete).getOperationCount();
+        boolean cutsSegment = remainingCount > 0 && endIndex < files.segments().size();
+        if (endIndex == files.segments().size() && !obsolete.isEmpty()) {
+            appender.close();
+        } else if (endIndex + (cutsSegment ? 1 : 0) == files.segments().size()) {
+            appender.releaseWriter();
+        }
+        List<Segment> replacements = new ArrayList<>(sealedSegments);
+        List<Segment> replacedViews = new ArrayList<>(appender.drainReplacedViews());
+        if (cutsSegment) {
+            Segment cut = appender.publishSegments().get(endIndex++);
+            replacements.add(new Segment(directory, cut.getInfo().withoutPrefix(toSeqNo + 1, remainingCount)));
+            replacedViews.add(cut);
+        }
+        appender.replaceSegments(startIndex - (extendsPrevious ? 1 : 0), endIndex, replacements);
+        history.publishSegments(appender.publishSegments(), toSeqNo);
+        guard.getReclaimer().retireFiles(replacedViews, false);
+        obsolete.forEach(this::retireSegment);
+    }
+
+    private void checkStartsAt(Segment segment, long fromSeqNo) throws IOException {
+        try (Decoder decoder = history.acquireDecoder()) {
+            OperationView first = segment.openView(segment.readLocation(segment.findCeilingIndex(0)), decoder);
+            if (first.findCeilingIndex(segment.getInfo().minSeqNo()) < first.findCeilingIndex(fromSeqNo)) {
+                throw new IllegalStateException(
+                        "sealing from seqNo=" + fromSeqNo + " would drop earlier operations of " + segment.getInfo());
+            }
+        }
+    }
+
+    /** Returns the size of the files that the next flush deletes. */
+    long getReplacedBytes() {
+        return replacedBytes;
+    }
+
+    private void retireSegment(Segment segment) {
+        if (manifest.files().segments().stream()
+                .anyMatch(listed -> listed.getFileNumber() == segment.getFileNumber())) {
+            replacedSegments.add(segment);
+            replacedBytes =
+                    replacedSegments.stream().mapToLong(Segment::getSizeBytes).sum();
+        } else {
+            guard.getReclaimer().retireFiles(List.of(segment), true);
+        }
+    }
+
+    private void retireReplacedSegments(boolean obsolete) {
+        guard.getReclaimer().retireFiles(replacedSegments, obsolete);
+        replacedSegments.clear();
+        replacedBytes = 0;
     }
 
     /** Atomically replaces the content of the copy with {@code files}, which are synced. */
@@ -110,6 +188,7 @@ final class CopyWriter implements Closeable {
             log.loadManifest(manifest);
             guard.getReclaimer().retireFiles(oldFiles, true);
             context.wal.commitThrough(log.appendBaseRecord());
+            context.sealing.signalActivity();
         });
     }
 
@@ -127,7 +206,7 @@ final class CopyWriter implements Closeable {
         LoggedState.FlushPoint point = log.beginFlush();
         writeBatchesThrough(point.state().globalCheckpoint());
         segmentSync.run();
-        publishSegments(0);
+        publishSegments(-1);
         FaultPoints.hit("flush.segment_synced");
         if (!point.idTable().isEmpty()) {
             history.publishFrozenTable(point.idTable().writeRun(directory));
@@ -151,6 +230,7 @@ final class CopyWriter implements Closeable {
         newManifest.writeFile(directory);
         context.wal.recordFlush(log.getShardId(), newManifest.walPosition());
         manifest = dropTail(newManifest);
+        retireReplacedSegments(true);
     }
 
     private static Manifest dropTail(Manifest full) {
@@ -158,20 +238,20 @@ final class CopyWriter implements Closeable {
     }
 
     private void writeBatchesThrough(long checkpoint) throws IOException {
-        List<Batch> batches = history.getUnwrittenBatches(0, checkpoint, Long.MAX_VALUE);
+        List<Batch> batches = history.getUnwrittenBatches(checkpoint);
         for (Batch batch : batches) {
             appender.appendBatch(batch);
         }
-        publishSegments(batches.size());
+        publishSegments(batches.isEmpty() ? -1 : batches.getLast().getLastSeqNo());
     }
 
-    private void publishSegments(int writtenBatchCount) throws IOException {
-        history.publishSegments(appender.publishSegments(), writtenBatchCount);
+    private void publishSegments(long lastWrittenSeqNo) throws IOException {
+        history.publishSegments(appender.publishSegments(), lastWrittenSeqNo);
         guard.getReclaimer().retireFiles(appender.drainReplacedViews(), false);
     }
 
     private SegmentAppender createAppender(FileSet files) {
-        return new SegmentAppender(directory, files.segments(), context.config.segmentBytes(), -1);
+        return new SegmentAppender(directory, files.segments(), context.config.segmentBytes(), -1, false);
     }
 
     @Override
@@ -186,6 +266,7 @@ final class CopyWriter implements Closeable {
                 files.derivedSummary());
         log.loadManifest(new Manifest(log.getState(), 0, 0, noFiles, List.of()));
         guard.getReclaimer().retireFiles(files.getFiles(), false);
+        retireReplacedSegments(false);
         guard.getReclaimer().stopDeletion();
         appender.close();
     }

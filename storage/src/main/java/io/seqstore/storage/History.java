@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * closed or failed copy throws a {@code StoreException} with status 503.
  */
 public interface History {
+    /** Receives a value of the operation at {@code seqNoIndex}. The bytes are valid during the call. */
+    @FunctionalInterface
+    interface FieldVisitor {
+        void visitValue(int seqNoIndex, byte[] buffer, int offset, int length);
+    }
+
     /** Returns the highest sequence number that is stable and readable, or -1. */
     long getStableCheckpoint();
 
@@ -28,8 +34,18 @@ public interface History {
     /**
      * Returns the batches that overlap the inclusive range, in order, stopping once they total {@code maxBytes}. The
      * first and last may extend beyond the range. The list is empty only if no stable batch overlaps the range.
+     * Batches from sealed ranges are uncompressed, and may split a request.
      */
     List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes);
+
+    /** As {@link #readOverlappingBatches}, for batches that are stored or sent: they are compressed and hold whole requests. */
+    List<Batch> readPortableBatches(long fromSeqNo, long toSeqNo, int maxBytes);
+
+    /**
+     * Visits the scalar values at a JSON path, as {@code FieldCursor} defines them, of each operation in {@code seqNos}. In a
+     * sealed range it decodes only that path. Ascending order is the cheapest.
+     */
+    void readFieldValues(String path, long[] seqNos, FieldVisitor visitor);
 
     /** Returns the operation with {@code seqNo}, or null if the slot is void, compacted or not yet stable. */
     @Nullable

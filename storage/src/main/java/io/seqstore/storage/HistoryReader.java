@@ -1,19 +1,23 @@
 package io.seqstore.storage;
 
+import io.seqstore.columnar.FieldCursor;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.Operation;
-import io.seqstore.common.batch.OperationType;
-import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.history.StableHistory;
+import io.seqstore.storage.view.Decoder;
+import io.seqstore.storage.view.OperationView;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link History} by running each read of the {@link StableHistory} under the copy's guard. */
 final class HistoryReader implements History {
-    private static final byte[] NO_SOURCE = new byte[0];
+    private interface OperationVisitor {
+        void visitOperation(int seqNoIndex, OperationView view, int operationIndex);
+    }
 
     private final CopyGuard guard;
     private final LoggedState log;
@@ -49,7 +53,12 @@ final class HistoryReader implements History {
 
     @Override
     public List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
-        return guard.callGuarded(() -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
+        return guard.callGuarded(() -> history.readBatches(fromSeqNo, toSeqNo, maxBytes, false));
+    }
+
+    @Override
+    public List<Batch> readPortableBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
+        return guard.callGuarded(() -> history.readBatches(fromSeqNo, toSeqNo, maxBytes, true));
     }
 
     @Override
@@ -59,26 +68,51 @@ final class HistoryReader implements History {
 
     @Override
     public List<@Nullable StoredOperation> readOperations(long[] seqNos) {
-        return guard.callGuarded(() -> {
-            List<@Nullable StoredOperation> operations = new ArrayList<>(seqNos.length);
-            SourceReader reader = new SourceReader();
-            Batch batch = null;
-            for (long seqNo : seqNos) {
-                if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
-                    batch = history.findCeilingBatch(seqNo);
-                }
-                int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
-                operations.add(batch == null || index < 0 ? null : extractOperation(batch, index, reader));
+        List<@Nullable StoredOperation> operations = new ArrayList<>(Collections.nCopies(seqNos.length, null));
+        visitOperations(seqNos, (seqNoIndex, view, index) -> operations.set(seqNoIndex, extractOperation(view, index)));
+        return operations;
+    }
+
+    @Override
+    public void readFieldValues(String path, long[] seqNos, FieldVisitor visitor) {
+        FieldCursor cursor = new FieldCursor(path);
+        visitOperations(seqNos, (seqNoIndex, view, index) -> {
+            int valueCount = view.seekField(cursor, index);
+            for (int valueIndex = 0; valueIndex < valueCount; valueIndex++) {
+                visitor.visitValue(
+                        seqNoIndex,
+                        cursor.getBuffer(),
+                        cursor.getValueOffset(valueIndex),
+                        cursor.getValueLength(valueIndex));
             }
-            return operations;
         });
     }
 
-    static StoredOperation extractOperation(Batch batch, int index, SourceReader reader) {
-        byte[] source = batch.getType(index) == OperationType.DELETE
-                ? NO_SOURCE
-                : reader.seek(batch, index).toByteArray();
-        return new StoredOperation(batch.getOperation(index), batch.getTerm(), batch.getMappingVersion(), source);
+    private void visitOperations(long[] seqNos, OperationVisitor visitor) {
+        var _ = guard.callGuarded(() -> {
+            try (Decoder decoder = history.acquireDecoder()) {
+                OperationView view = null;
+                for (int seqNoIndex = 0; seqNoIndex < seqNos.length; seqNoIndex++) {
+                    long seqNo = seqNos[seqNoIndex];
+                    if (view == null || seqNo < seqNos[seqNoIndex - 1] || seqNo > view.getLastSeqNo()) {
+                        view = history.findCeilingView(seqNo, decoder);
+                    }
+                    int index = view == null ? -1 : view.findOperationIndex(seqNo);
+                    if (view != null && index >= 0) {
+                        visitor.visitOperation(seqNoIndex, view, index);
+                    }
+                }
+            }
+            return true;
+        });
+    }
+
+    static StoredOperation extractOperation(OperationView view, int index) {
+        return new StoredOperation(
+                view.getOperation(index),
+                view.getTerm(index),
+                view.getMappingVersion(index),
+                view.readSource(index).toByteArray());
     }
 
     @Override

@@ -40,7 +40,7 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
                 TermRanges.readFrom(reader));
         long walPosition = reader.readLong();
         long liveDocumentCount = reader.readLong();
-        FileSet files = FileSet.readFrom(reader, directory);
+        FileSet files = FileSet.readFrom(reader, directory, FileFormat.getVersion(reader) >= 3);
         List<Batch> tailBatches = reader.readList(Batch::readFrom);
         long reconciledTerm = reader.hasRemaining() ? reader.readLong() : 0; // Version 1 ends before it.
         return new Manifest(

@@ -195,9 +195,10 @@ public final class NodeStorage implements CopyStorage, Closeable {
                 detachedCopies.stream().mapToLong(DetachedCopy::sizeBytes).sum());
     }
 
-    /** Runs every flush, merge and compaction that is due. It throws only for a failure of the log. */
+    /** Runs every flush, sealing, merge and compaction that is due. It throws only for a failure of the log. */
     public void runMaintenance(long nowMillis) throws IOException {
-        runFlushes(nowMillis);
+        while (runSealing(nowMillis) == SealingScheduler.Outlook.BEHIND) {}
+        runFlushes();
         runMerges();
         runCompactions(nowMillis);
     }
@@ -216,21 +217,48 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.wal.deleteSpareFiles();
     }
 
-    void runFlushes(long nowMillis) throws IOException {
+    void runFlushes() throws IOException {
+        if (context.isHeapShort()) {
+            context.sealing.wakeThreads();
+        }
         while (!context.stopping) {
             releaseFailedCopies();
             forEachCopy(copy -> {
-                if (copy.stableHistory.getUnwrittenHeapBytes() >= context.config.segmentWriteBytes()) {
+                if (copy.sealer.isPostponed()
+                        && copy.stableHistory.getUnwrittenHeapBytes() >= context.config.segmentWriteBytes()) {
                     copy.writer.writeBatches();
                 }
             });
             trimLog();
-            Runnable flush = flushScheduler.selectFlush(listUsableCopies(), nowMillis);
+            Runnable flush = flushScheduler.selectFlush(listUsableCopies());
             if (flush == null) {
                 return;
             }
             runIsolated(flush);
         }
+    }
+
+    /** Seals and flushes what is due, and returns how soon to call it again. Several threads may call it. */
+    SealingScheduler.Outlook runSealing(long nowMillis) {
+        SealingScheduler.Outlook outlook = SealingScheduler.Outlook.SETTLED;
+        for (StoredCopy copy : SealingScheduler.sortByPriority(listUsableCopies())) {
+            runIsolated(() -> copy.sealer.runDueWork(nowMillis));
+            outlook = Collections.max(List.of(outlook, copy.sealer.getOutlook()));
+        }
+        if (outlook == SealingScheduler.Outlook.SETTLED) {
+            context.sealers.releaseBuffers();
+        }
+        return outlook;
+    }
+
+    public SealingStatistics getSealingStatistics() {
+        return new SealingStatistics(
+                (int) listUsableCopies().stream()
+                        .filter(copy -> copy.sealer.isPending())
+                        .count(),
+                context.sealers.getEncodedCount(),
+                context.sealing.adoptedCount.sum(),
+                context.sealers.getFailureCount());
     }
 
     void runMerges() {

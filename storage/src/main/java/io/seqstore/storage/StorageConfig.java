@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -10,8 +11,10 @@ import java.time.Duration;
  * @param walBytes a copy is flushed once its oldest unflushed record is this far from the end of the log
  * @param walSalt an unpredictable value for a new log
  * @param heapBytes the node's budget for stable batches and id entries that are not in files yet
- * @param cacheBytes the node's budget for documents that were read by id
- * @param segmentWriteBytes a copy's stable batches are written to its segment once they take this much heap
+ * @param cacheBytes the node's budget for documents that were read by id, and as much again for the dictionaries of sealed ranges
+ * @param segmentWriteBytes stable batches that will not be sealed soon are written as rows once they take this much heap
+ * @param rangeBytes the uncompressed size of a full sealed range
+ * @param sealingDelay operations stay rows for at least this long, unless the heap or the log is short of space
  * @param minCompactionOperationCount the fewest droppable operations that start the compaction of a small copy
  * @param requiresDerivedData whether a copy is compacted only while its {@link DerivedData} is attached
  */
@@ -22,6 +25,9 @@ public record StorageConfig(
         long cacheBytes,
         int segmentWriteBytes,
         int segmentBytes,
+        int rangeBytes,
+        Duration sealingDelay,
+        int sealingThreadCount,
         long minCompactionOperationCount,
         boolean requiresDerivedData,
         Duration walSyncInterval,
@@ -42,6 +48,9 @@ public record StorageConfig(
                 maxHeapBytes / 32,
                 MEBIBYTE / 4,
                 256 * MEBIBYTE,
+                (int) Math.min(maxHeapBytes / 64, 8 * MEBIBYTE),
+                Duration.ofSeconds(3),
+                Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 4),
                 100_000,
                 true,
                 settings.get(StorageSettings.WAL_SYNC_INTERVAL),
@@ -49,7 +58,7 @@ public record StorageConfig(
                 settings.get(StorageSettings.SCRUB_BYTES_PER_SECOND));
     }
 
-    /** Returns deterministic sizes at which a few operations cause file rolls, flushes, merges and compactions. */
+    /** Returns deterministic sizes at which a few operations cause file rolls, flushes, sealing, merges and compactions. */
     public static StorageConfig ofTiny() {
         return new StorageConfig(
                 8192,
@@ -58,11 +67,32 @@ public record StorageConfig(
                 8192,
                 4096,
                 2048,
+                400,
+                Duration.ofMillis(100),
+                1,
                 4,
                 false,
                 Duration.ZERO,
                 Duration.ofMillis(100),
                 64L * MEBIBYTE);
+    }
+
+    public StorageConfig withWalSalt(int newSalt) {
+        return new StorageConfig(
+                walBytes,
+                newSalt,
+                heapBytes,
+                cacheBytes,
+                segmentWriteBytes,
+                segmentBytes,
+                rangeBytes,
+                sealingDelay,
+                sealingThreadCount,
+                minCompactionOperationCount,
+                requiresDerivedData,
+                walSyncInterval,
+                scrubInterval,
+                scrubBytesPerSecond);
     }
 
     long getWalFileBytes() {

@@ -2,6 +2,9 @@ package io.seqstore.storage;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.history.OperationCache;
+import io.seqstore.storage.sealed.RangeSealer;
+import io.seqstore.storage.sealed.SealingPolicy;
+import io.seqstore.storage.view.Decoder;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.util.Map;
@@ -17,6 +20,10 @@ final class StorageContext {
     final WriteAheadLog wal;
     final DetachedCopies detachedCopies;
     final OperationCache operationCache;
+    final Decoder.Pool decoders;
+    final RangeSealer.Pool sealers;
+    final SealingPolicy sealingPolicy;
+    final SealingScheduler sealing = new SealingScheduler();
     final AtomicLong heapBytes = new AtomicLong();
     final LongAdder flushCount = new LongAdder();
     final LongAdder compactionCount = new LongAdder();
@@ -39,5 +46,13 @@ final class StorageContext {
         this.wal = wal;
         this.detachedCopies = detachedCopies;
         operationCache = new OperationCache(config.cacheBytes());
+        decoders = new Decoder.Pool(config.cacheBytes());
+        sealers = new RangeSealer.Pool(config.rangeBytes());
+        sealingPolicy = new SealingPolicy(config.rangeBytes());
+    }
+
+    /** Returns whether rows will soon have to be written unless they are sealed. */
+    boolean isHeapShort() {
+        return heapBytes.get() > config.heapBytes() / 4 * 3;
     }
 }

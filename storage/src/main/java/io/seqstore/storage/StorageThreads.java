@@ -1,9 +1,13 @@
 package io.seqstore.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.BackgroundPriority;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,20 +16,26 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The threads that drive a {@link NodeStorage}. They are never interrupted, because an interrupt closes a file channel. */
 public final class StorageThreads implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageThreads.class);
-    private static final Duration FLUSH_CHECK_INTERVAL = Duration.ofMillis(250);
-    private static final Duration REWRITE_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Once the log has not grown for this long, only expiring state can cause a flush, merge or compaction. */
+    private static final long IDLE_DELAY_NANOS = Duration.ofSeconds(40).toNanos();
+
+    private static final long IDLE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
     private static final long STALL_NANOS = Duration.ofMillis(1).toNanos();
 
-    /** The flush thread is also woken whenever the log has grown by this much. */
+    /** The flush thread is also woken whenever the log has grown by this much, or the heap budget is exceeded. */
     private static final int FLUSH_CHECK_BYTES = 1 << 20;
 
     /** Commits wait while unflushed data exceeds this multiple of its heap budget, which in turn stops its growth. */
@@ -41,8 +51,17 @@ public final class StorageThreads implements AutoCloseable {
     private final List<Thread> threads = new ArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile LongConsumer syncListener = durationNanos -> {};
-    private volatile Executor commitTrigger = Runnable::run;
+    private volatile Runnable commitTrigger = this::wakeCommitThread;
+    private volatile @Nullable Thread commitThread;
+    private volatile long lastCommitNanos = System.nanoTime();
     private long scrubDebtBytes;
+
+    /** Held during a commit and its report, so that positions are reported in order. */
+    private final ReentrantLock commitLock = new ReentrantLock();
+
+    private volatile long reportedPosition;
+    private LongConsumer durableListener = position -> {};
+    private List<Thread> maintenanceThreads = List.of();
 
     private StorageThreads(NodeStorage storage, Consumer<Exception> logFailureListener) {
         this.storage = storage;
@@ -73,22 +92,55 @@ public final class StorageThreads implements AutoCloseable {
     }
 
     /**
-     * Sets the executor to which the first append of a group hands the wake-up of the commit thread. A writer that runs the
-     * wake-up after its remaining appends gets one fsync for all of them.
+     * Sets the action that runs when a group gets its first record. It must lead to {@link #wakeCommitThread} or {@link
+     * #commitGroup}. A writer that calls them after its remaining appends gets one fsync for all of them.
      */
-    public void setCommitTrigger(Executor commitTrigger) {
+    public void setCommitTrigger(Runnable commitTrigger) {
         this.commitTrigger = commitTrigger;
     }
 
+    public void wakeCommitThread() {
+        LockSupport.unpark(commitThread);
+    }
+
+    /**
+     * Commits a group and runs the listeners on the calling thread, unless a commit is running or must wait. The commit thread
+     * takes whatever remains, and reports a failure.
+     *
+     * @param blockingRunner runs the I/O, before it returns
+     */
+    public void commitGroup(Executor blockingRunner) {
+        if (!isStalled() && getSyncIntervalNanos() == 0 && commitLock.tryLock()) {
+            try {
+                if (!context.stopping) {
+                    commitAndReport(blockingRunner);
+                }
+            } catch (UncheckedIOException _) {
+                wakeCommitThread();
+            } finally {
+                commitLock.unlock();
+            }
+        }
+        if (context.wal.getAppendedPosition() > reportedPosition) {
+            wakeCommitThread();
+        }
+    }
+
     private void startThreads(LongConsumer durableListener) {
-        Thread flushThread = startLoop("flush", () -> {
-            storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-            LockSupport.parkNanos(context.stopping ? 0 : FLUSH_CHECK_INTERVAL.toNanos());
-        });
-        startLoop("wal", () -> runCommits(durableListener, flushThread));
-        startPeriodic("merge", REWRITE_CHECK_INTERVAL, storage::runMerges);
-        startPeriodic(
-                "compaction", REWRITE_CHECK_INTERVAL, () -> storage.runCompactions(FaultPoints.getWallClockMillis()));
+        maintenanceThreads = List.of(
+                startMaintenance("flush", storage::runFlushes),
+                startMaintenance("merge", storage::runMerges),
+                startMaintenance("compaction", () -> storage.runCompactions(FaultPoints.getWallClockMillis())));
+        this.durableListener = durableListener;
+        context.wal.setAppendListener(() -> commitTrigger.run());
+        startLoop("wal", this::runCommits);
+        for (int index = 0; index < context.config.sealingThreadCount(); index++) {
+            context.sealing.addThread(startLoop("sealing-" + index, () -> {
+                BackgroundPriority.applyToCurrentThread();
+                context.sealing.runPassAndWait(
+                        () -> storage.runSealing(TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
+            }));
+        }
         if (context.config.scrubBytesPerSecond() > 0) {
             startPeriodic(
                     "scrub",
@@ -97,41 +149,81 @@ public final class StorageThreads implements AutoCloseable {
         }
     }
 
-    private void runCommits(LongConsumer durableListener, Thread flushThread) throws IOException {
+    private void runCommits() throws IOException {
+        commitThread = Thread.currentThread();
         WriteAheadLog wal = context.wal;
-        Thread commitThread = Thread.currentThread();
-        Runnable wakeUp = () -> LockSupport.unpark(commitThread);
-        wal.setAppendListener(() -> commitTrigger.execute(wakeUp));
-
-        for (long reportedPosition = 0; !context.stopping; ) {
+        while (!context.stopping) {
             if (wal.getAppendedPosition() == reportedPosition) {
-                wal.commitThrough(reportedPosition); // Throws if another thread's commit failed.
-                LockSupport.parkNanos(REWRITE_CHECK_INTERVAL.toNanos());
+                wal.commitThrough(0); // Throws if another thread's commit failed.
+                LockSupport.park();
                 continue;
             }
             long startNanos = System.nanoTime();
-            if (context.heapBytes.get() > STALL_FACTOR * context.config.heapBytes()) {
-                LockSupport.unpark(flushThread);
-                LockSupport.parkNanos(STALL_NANOS);
-            } else if (wal.commitGroup(Long.MAX_VALUE)) {
-                syncListener.accept(System.nanoTime() - startNanos);
-            }
-            long position = wal.getDurablePosition();
-            if (position > reportedPosition) {
-                durableListener.accept(position);
-                if (position / FLUSH_CHECK_BYTES > reportedPosition / FLUSH_CHECK_BYTES) {
-                    LockSupport.unpark(flushThread);
+            commitLock.lock();
+            try {
+                if (isStalled()) {
+                    wakeFlushThread();
+                    LockSupport.parkNanos(STALL_NANOS);
+                    reportDurablePosition();
+                } else {
+                    commitAndReport(Runnable::run);
                 }
-                reportedPosition = position;
+            } catch (UncheckedIOException e) {
+                throw requireNonNull(e.getCause());
+            } finally {
+                commitLock.unlock();
             }
-            boolean throttled = context.oldestUnflushedPosition < position - 2 * context.config.walBytes();
-            long intervalNanos = throttled
-                    ? THROTTLED_SYNC_INTERVAL_NANOS
-                    : context.config.walSyncInterval().toNanos();
+            long intervalNanos = getSyncIntervalNanos();
             if (intervalNanos > 0) {
                 waitForStop(startNanos + intervalNanos - System.nanoTime());
             }
         }
+    }
+
+    private void commitAndReport(Executor blockingRunner) {
+        long startNanos = System.nanoTime();
+        blockingRunner.execute(() -> {
+            try {
+                if (context.wal.commitGroup(Long.MAX_VALUE)) {
+                    syncListener.accept(System.nanoTime() - startNanos);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        reportDurablePosition();
+    }
+
+    private void reportDurablePosition() {
+        long position = context.wal.getDurablePosition();
+        if (position <= reportedPosition) {
+            return;
+        }
+        durableListener.accept(position);
+        boolean wasIdle = isIdle();
+        lastCommitNanos = System.nanoTime();
+        if (wasIdle) {
+            maintenanceThreads.forEach(LockSupport::unpark);
+        } else if (position / FLUSH_CHECK_BYTES > reportedPosition / FLUSH_CHECK_BYTES
+                || context.heapBytes.get() > context.config.heapBytes()) {
+            wakeFlushThread();
+        }
+        reportedPosition = position;
+    }
+
+    private void wakeFlushThread() {
+        LockSupport.unpark(maintenanceThreads.getFirst());
+    }
+
+    private boolean isStalled() {
+        return context.heapBytes.get() > STALL_FACTOR * context.config.heapBytes();
+    }
+
+    private long getSyncIntervalNanos() {
+        boolean throttled = context.oldestUnflushedPosition < reportedPosition - 2 * context.config.walBytes();
+        return throttled
+                ? THROTTLED_SYNC_INTERVAL_NANOS
+                : context.config.walSyncInterval().toNanos();
     }
 
     private void throttleScrub(long byteCount) {
@@ -144,6 +236,19 @@ public final class StorageThreads implements AutoCloseable {
             }
             scrubDebtBytes = 0;
         }
+    }
+
+    private boolean isIdle() {
+        return System.nanoTime() - lastCommitNanos > IDLE_DELAY_NANOS;
+    }
+
+    private Thread startMaintenance(String name, CopyGuard.IoAction action) {
+        return startLoop(name, () -> {
+            LockSupport.parkNanos(isIdle() ? IDLE_CHECK_INTERVAL_NANOS : CHECK_INTERVAL_NANOS);
+            if (!context.stopping) {
+                action.run();
+            }
+        });
     }
 
     private void startPeriodic(String name, Duration interval, Runnable action) {
@@ -184,6 +289,7 @@ public final class StorageThreads implements AutoCloseable {
     public void close() {
         context.stopping = true;
         stopSignal.countDown();
+        context.sealing.signalActivity();
         threads.forEach(LockSupport::unpark);
         try {
             for (Thread thread : threads) {
@@ -191,6 +297,13 @@ public final class StorageThreads implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+        // Waits for a commitGroup in progress, so that no position is reported after this returns.
+        commitLock.lock();
+        try {
+            commitTrigger = () -> {};
+        } finally {
+            commitLock.unlock();
         }
     }
 }

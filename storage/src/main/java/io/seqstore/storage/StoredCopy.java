@@ -17,11 +17,13 @@ import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.sealed.SharedRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +32,13 @@ public final class StoredCopy implements CopyStore {
     private final CopyDirectory directory;
     private final History historyReader;
     private final OperationCache operationCache;
+    private final SealingScheduler sealing;
     final CopyGuard guard;
     final StableHistory stableHistory;
     final LoggedState log;
     final CopyWriter writer;
     final CopyCompactor compactor;
+    final CopySealer sealer;
 
     /** A checkpoint beyond this one was reached by replay, so the files of an unfinished file copy are obsolete. */
     private long stagingCheckpoint = Long.MAX_VALUE;
@@ -42,11 +46,22 @@ public final class StoredCopy implements CopyStore {
     StoredCopy(ShardId shardId, CopyDirectory directory, StorageContext context, Manifest manifest) {
         this.directory = directory;
         operationCache = context.operationCache;
+        sealing = context.sealing;
         guard = new CopyGuard(shardId, directory, context);
-        stableHistory = new StableHistory(manifest.files(), manifest.liveDocumentCount(), context.heapBytes);
+        stableHistory =
+                new StableHistory(manifest.files(), manifest.liveDocumentCount(), context.heapBytes, context.decoders);
         log = new LoggedState(shardId, context.wal, stableHistory, manifest);
         writer = new CopyWriter(directory, context, guard, log, stableHistory, manifest);
-        compactor = new CopyCompactor(directory, context, guard, log, stableHistory, writer);
+        ReentrantLock segmentLock = new ReentrantLock();
+        compactor = new CopyCompactor(directory, context, guard, log, stableHistory, writer, segmentLock);
+        sealer = new CopySealer(
+                context,
+                guard,
+                log,
+                stableHistory,
+                writer,
+                new RangeWriter(directory, context, guard, stableHistory, writer),
+                segmentLock);
         historyReader = new HistoryReader(guard, log, stableHistory, compactor);
     }
 
@@ -79,9 +94,31 @@ public final class StoredCopy implements CopyStore {
         writer.flush();
     }
 
+    /** Seals the newest rows in the background as if the copy were idle, unless further operations arrive first. */
+    public void expectNoWrites() {
+        sealer.expectNoWrites();
+    }
+
     /** Flushes, and blocks until everything that the retention floor and the leases allow is dropped. */
     public void compact() throws IOException {
         compactor.compact(FaultPoints.getWallClockMillis());
+    }
+
+    /** As {@link #compact}, and then seals every stable operation, also those that an absent copy still needs. */
+    public void compactAndSeal() throws IOException {
+        compact();
+        sealer.sealAll();
+        compactor.mergeAllRuns();
+    }
+
+    /** Attaches the other copies of the shard. Without them, this copy encodes its ranges itself. */
+    public void setRangeSharing(RangeSharing sharing) {
+        sealer.setSharing(sharing);
+    }
+
+    /** Queues a range that another copy has sealed. It replaces this copy's rows only if it is equal to them. Does not block. */
+    public void offerSealedRange(SharedRange range) {
+        sealer.offerRange(range);
     }
 
     /**
@@ -121,7 +158,9 @@ public final class StoredCopy implements CopyStore {
     @Override
     public long appendBatch(Batch batch) {
         guard.checkUsable();
-        return log.appendBatch(batch);
+        long position = log.appendBatch(batch);
+        sealing.signalActivity();
+        return position;
     }
 
     @Override
@@ -133,12 +172,15 @@ public final class StoredCopy implements CopyStore {
     @Override
     public long appendState(long term, long reconciledTerm, long historyId, long retentionFloor) {
         guard.checkUsable();
-        return log.appendState(term, reconciledTerm, historyId, retentionFloor);
+        long position = log.appendState(term, reconciledTerm, historyId, retentionFloor);
+        sealing.signalActivity();
+        return position;
     }
 
     @Override
     public void advanceGlobalCheckpoint(long globalCheckpoint) {
         guard.runMutation(() -> log.advanceGlobalCheckpoint(globalCheckpoint));
+        sealing.signalActivity();
     }
 
     @Override
@@ -184,7 +226,7 @@ public final class StoredCopy implements CopyStore {
 
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
-        return historyReader.readOverlappingBatches(fromSeqNo, toSeqNo, maxBytes);
+        return historyReader.readPortableBatches(fromSeqNo, toSeqNo, maxBytes);
     }
 
     @Override
@@ -214,6 +256,7 @@ public final class StoredCopy implements CopyStore {
     /** Waits for running file operations, without flushing. */
     void close() throws IOException {
         guard.markClosed();
+        sealer.discardOffers();
         compactor.runExclusively(writer::close);
     }
 }

@@ -32,6 +32,12 @@ final class CopyModel {
     long persistedCheckpoint = -1;
     long retentionFloor = -1;
 
+    /** Whether new batches have only small documents with generated ids, as logs do. */
+    boolean appendOnly;
+
+    /** How often the value of an occasional large document is repeated. */
+    int largeRepeatCount = 500;
+
     static CopyState createEmptyState() {
         return CopyState.ofEmpty(7, 3, 11, 1);
     }
@@ -52,30 +58,47 @@ final class CopyModel {
         RequestId requestId = RequestId.generate(random.nextInt(1000), random, 0, 1);
         Map<String, Entry> latest = collectLatestEntries(Long.MAX_VALUE);
         BatchBuilder builder = new BatchBuilder(term, 1);
-        boolean onlyGenerated = random.nextInt(4) == 0;
+        boolean onlyGenerated = random.nextInt(4) == 0 || appendOnly;
         int itemIndex = 0;
         for (int count = random.nextInt(1, 6); count > 0; count--, itemIndex += random.nextInt(1, 3)) {
             String id = onlyGenerated || random.nextInt(6) == 0 ? null : selectId(random);
-            Entry previous = latest.get(id);
             boolean delete = id != null && random.nextInt(4) == 0;
-            Operation operation = new Operation(
-                    ++maxSeqNo,
-                    delete ? OperationType.DELETE : OperationType.INDEX,
-                    id,
-                    null,
-                    previous == null ? 1 : previous.operation.version() + 1,
-                    isLive(previous) ? previous.operation.seqNo() : -1,
-                    requestId,
-                    itemIndex);
             String source = delete
                     ? ""
-                    : "{\"value\":\"" + Long.toString(random.nextLong()).repeat(random.nextInt(30) == 0 ? 500 : 1)
+                    : "{\"value\":\""
+                            + Long.toString(random.nextLong())
+                                    .repeat(random.nextInt(30) == 0 && !appendOnly ? largeRepeatCount : 1)
                             + "\"}";
-            builder.addOperation(operation, builder.addSource(source.getBytes(UTF_8), 0, source.length()));
-            entries.put(maxSeqNo, new Entry(operation, term, source));
-            latest.put(operation.getId(), entries.get(maxSeqNo));
+            Entry entry = addOperation(builder, id, latest.get(id), source, requestId, itemIndex);
+            latest.put(entry.operation.getId(), entry);
         }
         return builder.build();
+    }
+
+    /** Generates a batch that indexes the document {@code id}. */
+    Batch generateOverwrite(String id, RandomGenerator random) {
+        BatchBuilder builder = new BatchBuilder(term, 1);
+        Entry previous = collectLatestEntries(Long.MAX_VALUE).get(id);
+        String source = "{\"value\":" + random.nextLong() + "}";
+        addOperation(builder, id, previous, source, RequestId.generate(random.nextInt(1000), random, 0, 1), 0);
+        return builder.build();
+    }
+
+    /** An empty {@code source} makes the operation a delete. */
+    private Entry addOperation(
+            BatchBuilder builder, String id, Entry previous, String source, RequestId requestId, int itemIndex) {
+        Operation operation = new Operation(
+                ++maxSeqNo,
+                source.isEmpty() ? OperationType.DELETE : OperationType.INDEX,
+                id,
+                null,
+                previous == null ? 1 : previous.operation.version() + 1,
+                isLive(previous) ? previous.operation.seqNo() : -1,
+                requestId,
+                itemIndex);
+        builder.addOperation(operation, builder.addSource(source.getBytes(UTF_8), 0, source.length()));
+        entries.put(maxSeqNo, new Entry(operation, term, source));
+        return entries.get(maxSeqNo);
     }
 
     /** Appends batches to {@code copy} and makes them stable and durable. */

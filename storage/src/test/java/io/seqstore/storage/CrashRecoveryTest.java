@@ -27,6 +27,7 @@ class CrashRecoveryTest {
     private List<StoredCopy> copies;
     private int operationsUntilFault;
     private long compactionCount;
+    private long sealedRangeCount;
 
     @Test
     void recoversDurableStateAfterEveryCrash() throws IOException {
@@ -39,6 +40,7 @@ class CrashRecoveryTest {
             }
         }
         assertThat(compactionCount).isGreaterThan(seedCount);
+        assertThat(sealedRangeCount).isGreaterThan(seedCount);
     }
 
     private void runSeed(int seed) throws IOException {
@@ -101,12 +103,18 @@ class CrashRecoveryTest {
                 model.retentionFloor = random.nextLong(model.retentionFloor, model.checkpoint + 1);
                 recordModels(model.appendState(copy));
             }
-            case 6, 7 -> storage.runMaintenance(random.nextLong(40_000));
+            case 6, 7 -> {
+                storage.runMaintenance(random.nextLong(40_000));
+                model.verifyHistory(copy);
+            }
             case 8 -> copy.flush();
             case 9 -> storage.commitLog();
             case 10 -> {
                 if (random.nextInt(4) == 0) {
                     copy.compact();
+                    model.verifyHistory(copy);
+                } else if (random.nextInt(4) == 0) {
+                    copy.compactAndSeal();
                     model.verifyHistory(copy);
                 }
             }
@@ -120,6 +128,7 @@ class CrashRecoveryTest {
 
     private void restartStorage() throws IOException {
         compactionCount += storage.getStatistics().compactionCount();
+        sealedRangeCount += storage.getSealingStatistics().encodedRangeCount();
         long durablePosition = storage.getDurablePosition();
         crashProcess();
         scheduleFault(random.nextInt(1, 40));

@@ -25,7 +25,7 @@ class FailedCreationTest {
                 .hasMessageContaining("injected log failure");
         node.disk.setFaultHook((_, _) -> {});
 
-        node.storage.runFlushes(0);
+        node.storage.runFlushes();
         node.restartAfterPowerLoss();
 
         assertThat(node.storage.getRecoveredCopies()).containsOnlyKeys(TestStorage.SHARD_ID);

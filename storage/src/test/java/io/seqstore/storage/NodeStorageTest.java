@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -115,6 +117,38 @@ class NodeStorageTest {
             assertThatThrownBy(() -> DirectoryLock.acquire(directory)).hasMessageContaining("in use");
         }
         DirectoryLock.acquire(directory).close();
+    }
+
+    @Test
+    void reportsEveryPositionInOrderWhenCallersAndTheCommitThreadAlternate(@TempDir Path directory) throws Exception {
+        CopyModel model = new CopyModel();
+        Queue<Exception> failures = new ConcurrentLinkedQueue<>();
+        BlockingQueue<Long> reportedPositions = new LinkedBlockingQueue<>();
+        SplittableRandom random = new SplittableRandom(7);
+        try (NodeStorage storage = NodeStorage.open(new LocalDisk(), directory, StorageConfig.ofTiny());
+                StorageThreads threads = StorageThreads.start(
+                        storage, reportedPositions::add, failures::add, (_, cause) -> failures.add(cause))) {
+            StoredCopy copy = storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
+            threads.setCommitTrigger(() -> {});
+            long reportedPosition = 0;
+            for (int round = 0; round < 100; round++) {
+                copy.appendBatch(model.generateBatch(random));
+                if (round % 3 == 0) {
+                    threads.wakeCommitThread();
+                }
+                // No trigger follows this append, so only commitGroup can hand it to the commit thread.
+                threads.commitGroup(commit -> {
+                    commit.run();
+                    copy.appendBatch(model.generateBatch(random));
+                });
+                for (long endPosition = storage.getAppendedPosition(); reportedPosition < endPosition; ) {
+                    Long position = reportedPositions.poll(60, TimeUnit.SECONDS);
+                    assertThat(position).isGreaterThan(reportedPosition);
+                    reportedPosition = position;
+                }
+            }
+        }
+        assertThat(failures).isEmpty();
     }
 
     @Test

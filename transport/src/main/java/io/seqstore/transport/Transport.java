@@ -32,6 +32,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -61,7 +62,21 @@ public final class Transport implements AutoCloseable {
      */
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private record Route(NodeAddress destination, Lane lane) {}
+    /** The generated methods of three nested records took 2% of a shard loop on 40 nodes. */
+    private record Route(NodeAddress destination, Lane lane) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Route route
+                    && lane == route.lane
+                    && destination.name().equals(route.destination.name())
+                    && Objects.equals(destination.endpoint(), route.destination.endpoint());
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * destination.name().hashCode() + lane.ordinal();
+        }
+    }
 
     private final String clusterName;
     private final String nodeName;
@@ -102,7 +117,7 @@ public final class Transport implements AutoCloseable {
         // Few threads, because waking one costs more than the work per batch. See journal/040-shard-threads.md.
         int dataLoopCount = Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16);
         busyPolling = new BusyPolling(settings.get(NodeSettings.NODE_PROCESSORS), dataLoopCount);
-        dataGroup = createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
+        dataGroup = BlockableEventLoop.createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
         localDeliveryLoop = sharedGroup.next();
         Endpoint bindEndpoint =
                 new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));
@@ -144,6 +159,11 @@ public final class Transport implements AutoCloseable {
 
     public Endpoint getLocalEndpoint() {
         return localAddress.endpoint();
+    }
+
+    /** Returns the I/O thread of the CONTROL lane. */
+    public EventLoop getControlEventLoop() {
+        return controlGroup.next();
     }
 
     /** Returns the I/O threads of the DATA lane. */

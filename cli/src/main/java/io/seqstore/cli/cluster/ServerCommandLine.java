@@ -59,7 +59,10 @@ final class ServerCommandLine {
         long initialMebibytes = Long.parseLong(heap.substring(0, heap.length() - 1)) * unitMebibytes / 4;
         return initialMebibytes <= DEFAULT_INITIAL_HEAP_MEBIBYTES
                 ? List.of("-Xmx" + heap)
-                : List.of("-Xmx" + heap, "-Xms" + Math.min(initialMebibytes, MAX_INITIAL_HEAP_MEBIBYTES) + "m");
+                : List.of(
+                        "-Xmx" + heap,
+                        "-Xms" + Math.min(initialMebibytes, MAX_INITIAL_HEAP_MEBIBYTES) + "m",
+                        "-XX:G1HeapRegionSize=8m");
     }
 
     /** Returns the command of a server JVM, up to its main class. */

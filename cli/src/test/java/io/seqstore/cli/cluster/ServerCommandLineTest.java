@@ -10,7 +10,7 @@ class ServerCommandLineTest {
     void initialHeapIsAQuarterOfTheMaximumWithinBounds() {
         assertThat(buildHeapOptions(null, 2)).containsExactly("-XX:MaxRAMPercentage=25.0");
         assertThat(buildHeapOptions("512m", 3)).containsExactly("-Xmx512m");
-        assertThat(buildHeapOptions("1G", 3)).containsExactly("-Xmx1G", "-Xms256m");
-        assertThat(buildHeapOptions("4g", 3)).containsExactly("-Xmx4g", "-Xms512m");
+        assertThat(buildHeapOptions("1G", 3)).containsExactly("-Xmx1G", "-Xms256m", "-XX:G1HeapRegionSize=8m");
+        assertThat(buildHeapOptions("4g", 3)).containsExactly("-Xmx4g", "-Xms512m", "-XX:G1HeapRegionSize=8m");
     }
 }

@@ -2,16 +2,13 @@ package io.seqstore.client.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.seqstore.client.ClientResponse;
 import io.seqstore.client.RestClient;
 import io.seqstore.client.generator.LogGenerator;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The nodes under test, with the administrative requests of a run. */
 final class BenchCluster {
@@ -20,17 +17,12 @@ final class BenchCluster {
     /** Totals over all nodes. CPU time is by node, so that a restart is noticed. */
     record Usage(Map<String, Long> cpuMillisByNode, long pendingWork, long storeBytes) {}
 
-    private final List<RestClient> clients;
+    private final LoadBalancer loadBalancer;
     private final BenchOptions options;
-    private final AtomicInteger nextClientIndex = new AtomicInteger();
 
-    BenchCluster(List<RestClient> clients, BenchOptions options) {
-        this.clients = clients;
+    BenchCluster(LoadBalancer loadBalancer, BenchOptions options) {
+        this.loadBalancer = loadBalancer;
         this.options = options;
-    }
-
-    RestClient getNextClient() {
-        return clients.get(Math.floorMod(nextClientIndex.getAndIncrement(), clients.size()));
     }
 
     /** Returns the path of all indices of the run. */
@@ -38,19 +30,16 @@ final class BenchCluster {
         return "/" + options.indexPrefix + "-*";
     }
 
-    JsonNode requestJson(String method, String path, Object body) throws IOException {
-        return requestSuccess(method, path, body).parseJson();
-    }
-
     /** Sends the request to the first node that accepts a connection. Throws unless its status is 2xx. */
-    ClientResponse requestSuccess(String method, String path, Object body) throws IOException {
-        int firstIndex = nextClientIndex.get();
+    JsonNode requestJson(String method, String path, Object body) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
-                return clients.get(Math.floorMod(firstIndex + attempt, clients.size()))
-                        .requestSuccess(method, path, body);
+                return loadBalancer
+                        .selectEndpoint()
+                        .requestSuccess(method, path, body, IDLE_TIMEOUT)
+                        .parseJson();
             } catch (ConnectException e) {
-                if (attempt == clients.size()) {
+                if (attempt == loadBalancer.getEndpointCount()) {
                     throw e;
                 }
             }
@@ -98,7 +87,7 @@ final class BenchCluster {
                 .asLong();
     }
 
-    /** Refreshes, flushes, and waits until no copy has indexing or merges left, so that no work escapes the measurement. */
+    /** Refreshes, flushes, and waits until no copy has indexing, merges or sealing left, so that no work escapes the measurement. */
     Usage waitUntilIdle() throws IOException, InterruptedException {
         requestJson("POST", getIndicesPath() + "/_refresh", "");
         if (options.sharedCluster) {
@@ -111,7 +100,7 @@ final class BenchCluster {
             long pendingWork = getUsage().pendingWork;
             idleCheckCount = pendingWork == 0 ? idleCheckCount + 1 : 0;
             if (System.nanoTime() > deadlineNanos) {
-                throw new IOException(pendingWork + " merges and unindexed operations remain after "
+                throw new IOException(pendingWork + " merges, unsealed copies and unindexed operations remain after "
                         + IDLE_TIMEOUT.toSeconds() + " s");
             }
         }
@@ -131,7 +120,8 @@ final class BenchCluster {
                     node.path("name").asText(),
                     node.requiredAt("/process/cpu/total_in_millis").asLong());
             pendingWork += node.at("/indices/merges/current").asLong()
-                    + node.at("/indices/indexing/backlog_operations").asLong();
+                    + node.at("/indices/indexing/backlog_operations").asLong()
+                    + node.at("/indices/sealing/pending_copies").asLong();
             storeBytes += node.at("/indices/store/size_in_bytes").asLong();
         }
         return new Usage(cpuMillisByNode, pendingWork, storeBytes);

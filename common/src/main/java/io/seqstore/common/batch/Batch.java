@@ -137,6 +137,11 @@ public final class Batch {
         return buffer;
     }
 
+    /** Returns a copy of the encoding. */
+    public byte[] toByteArray() {
+        return Arrays.copyOfRange(getBuffer(), offset, offset + getEncodedLength());
+    }
+
     public int getOffset() {
         return offset;
     }

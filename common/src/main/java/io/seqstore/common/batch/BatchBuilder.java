@@ -30,6 +30,13 @@ public final class BatchBuilder {
         this.mappingVersion = mappingVersion;
     }
 
+    /** Returns a builder for a batch that is only read within this process, and so is not worth compressing. */
+    public static BatchBuilder createUncompressed(long term, long mappingVersion) {
+        BatchBuilder builder = new BatchBuilder(term, mappingVersion);
+        builder.sources.disableCompression();
+        return builder;
+    }
+
     /** Stamps a request for which {@link WriteRequest#hasOnlyGeneratedIds} holds. Without routing there is no work per item. */
     public static Batch stampGenerated(WriteRequest request, long term, long firstSeqNo, long mappingVersion) {
         if (!request.hasOnlyGeneratedIds()) {

@@ -17,7 +17,12 @@ public record RequestId(long high, long low) implements Comparable<RequestId> {
     /** The sequence of {@code random} must differ between processes: uniqueness rests on it, not on the clock. */
     public static RequestId generate(long nowMillis, RandomGenerator random, int shardNumber, int shardCount) {
         long low = random.nextLong(Long.MAX_VALUE / shardCount) * shardCount + shardNumber;
-        return new RequestId(computeHigh(nowMillis & TIME_MASK, low), low);
+        return of(nowMillis & TIME_MASK, low);
+    }
+
+    /** Returns the id that {@link #generate} makes from these values. */
+    public static RequestId of(long timestampMillis, long low) {
+        return new RequestId(computeHigh(timestampMillis, low), low);
     }
 
     public static RequestId readFrom(WireReader reader) {

@@ -159,6 +159,7 @@ public final class SourceBlocks {
         private final WireWriter sourceLengths = new WireWriter(0);
         private int pendingSourceCount;
         private int sourceCount;
+        private int minCompressedBytes = MIN_COMPRESSED_BLOCK_BYTES;
 
         public Builder() {
             this(0);
@@ -167,6 +168,11 @@ public final class SourceBlocks {
         /** @param expectedSourceBytes an estimate of the total, which avoids growing the block buffer */
         public Builder(long expectedSourceBytes) {
             payload = new WireWriter((int) Math.min(expectedSourceBytes, TARGET_BLOCK_BYTES) * 9 / 8);
+        }
+
+        /** For sources that are only read within this process. */
+        void disableCompression() {
+            minCompressedBytes = Integer.MAX_VALUE;
         }
 
         /** Copies the bytes and returns the index of the source. */
@@ -205,7 +211,7 @@ public final class SourceBlocks {
             payload.writeRawBytes(sourceLengths.getBuffer(), 0, sourceLengths.getLength())
                     .writeInt(sourceByteCount);
             int rawLength = payload.getLength();
-            byte[] stored = rawLength < MIN_COMPRESSED_BLOCK_BYTES
+            byte[] stored = rawLength < minCompressedBytes
                     ? payload.toByteArray()
                     : BlockCodec.compressBlock(payload.getBuffer(), rawLength);
             blocks.add(new Block(

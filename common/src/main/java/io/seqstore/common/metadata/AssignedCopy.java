@@ -15,6 +15,8 @@ import io.seqstore.common.wire.WireWriter;
  *     copy is new, has failed or is on a replaced disk
  * @param mayBeEmpty the copy has not been in sync since it was assigned or since its disk was replaced
  * @param extra the copy was added for a shard that refused writes, and is the first to go when the absent copies return
+ * @param indexBehind the copy is new, restarted or was out of sync, and its node has not reported since that its search index
+ *     has caught up. Searches are correct either way.
  */
 public record AssignedCopy(
         long copyId,
@@ -25,14 +27,16 @@ public record AssignedCopy(
         long outOfSyncSinceMillis,
         boolean mayHaveMissedWrites,
         boolean mayBeEmpty,
-        boolean extra) {
+        boolean extra,
+        boolean indexBehind) {
     private static final int MISSED_WRITES_FLAG = 1;
     private static final int EMPTY_FLAG = 2;
     private static final int EXTRA_FLAG = 4;
+    private static final int INDEX_BEHIND_FLAG = 8;
 
     /** Returns the assignment of a copy that has never been in sync. */
     public static AssignedCopy of(long copyId, String nodeName) {
-        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false, true, false);
+        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false, true, false, false);
     }
 
     public AssignedCopy withReplacedCopyId(long newReplacedCopyId) {
@@ -45,7 +49,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 mayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withRetiring(boolean newRetiring) {
@@ -58,7 +63,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 mayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withFailed(boolean newFailed) {
@@ -71,7 +77,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 mayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withSyncState(long newOutOfSyncSinceMillis, boolean newMayHaveMissedWrites) {
@@ -84,7 +91,8 @@ public record AssignedCopy(
                 newOutOfSyncSinceMillis,
                 newMayHaveMissedWrites,
                 mayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withMayBeEmpty(boolean newMayBeEmpty) {
@@ -97,7 +105,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 newMayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withExtra(boolean newExtra) {
@@ -110,7 +119,22 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 mayBeEmpty,
-                newExtra);
+                newExtra,
+                indexBehind);
+    }
+
+    public AssignedCopy withIndexBehind(boolean newIndexBehind) {
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty,
+                extra,
+                newIndexBehind);
     }
 
     public static AssignedCopy readFrom(WireReader reader) {
@@ -134,7 +158,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 (flags & MISSED_WRITES_FLAG) != 0,
                 (flags & EMPTY_FLAG) != 0,
-                (flags & EXTRA_FLAG) != 0);
+                (flags & EXTRA_FLAG) != 0,
+                (flags & INDEX_BEHIND_FLAG) != 0);
     }
 
     public void writeTo(WireWriter writer) {
@@ -147,6 +172,7 @@ public record AssignedCopy(
         writer.writeVarLong(outOfSyncSinceMillis)
                 .writeByte((mayHaveMissedWrites ? MISSED_WRITES_FLAG : 0)
                         | (mayBeEmpty ? EMPTY_FLAG : 0)
-                        | (extra ? EXTRA_FLAG : 0));
+                        | (extra ? EXTRA_FLAG : 0)
+                        | (indexBehind ? INDEX_BEHIND_FLAG : 0));
     }
 }

@@ -33,6 +33,12 @@ public final class IndexSettings {
             Setting.ofInt("index.mapping.total_fields.limit", 1_000, 0, 1_000_000);
     public static final Setting<Boolean> HIDDEN = Setting.ofBoolean("index.hidden", false);
 
+    public static final String NO_PIPELINE = "_none";
+    public static final Setting<String> DEFAULT_PIPELINE =
+            new Setting<>("index.default_pipeline", NO_PIPELINE, IndexSettings::parsePipelineName);
+    public static final Setting<String> FINAL_PIPELINE =
+            new Setting<>("index.final_pipeline", NO_PIPELINE, IndexSettings::parsePipelineName);
+
     /** Set while a snapshot is being restored into the index. */
     public static final String RESTORE_SOURCE_KEY = "index.restore.source";
 
@@ -47,6 +53,8 @@ public final class IndexSettings {
             REFRESH_INTERVAL,
             MAX_RESULT_WINDOW,
             TOTAL_FIELDS_LIMIT,
+            DEFAULT_PIPELINE,
+            FINAL_PIPELINE,
             HIDDEN);
 
     /** The feature level that introduced each setting, if it is above the first. */
@@ -63,7 +71,7 @@ public final class IndexSettings {
 
     /** Elasticsearch settings that would change results, and are accepted only when they are switched off. */
     private static final Pattern UNSUPPORTED_KEYS = Pattern.compile(
-            "index\\.(default_pipeline|final_pipeline|lifecycle\\.(parse_)?origination_date|"
+            "index\\.(lifecycle\\.(parse_)?origination_date|"
                     + "append_only\\.enabled|mapping\\.ignore_above|blocks\\..+|analysis\\.normalizer\\.lowercase\\..+|"
                     + "analysis\\.analyzer\\.(default|default_search|default_search_quoted|standard|simple|whitespace|keyword|stop|english)\\..+)");
 
@@ -216,8 +224,11 @@ public final class IndexSettings {
                 return;
             }
         }
+        if (SlowLog.isThresholdKey(key)) {
+            Setting.ofDuration(key, "-1").parseValue(value);
+        }
         List<String> supportedValues =
-                UNSUPPORTED_KEYS.matcher(key).matches() ? List.of("false", "_none") : SUPPORTED_VALUES.get(key);
+                UNSUPPORTED_KEYS.matcher(key).matches() ? List.of("false", NO_PIPELINE) : SUPPORTED_VALUES.get(key);
         if (supportedValues != null) {
             if (supportedValues.stream().noneMatch(value::equalsIgnoreCase)) {
                 throw StoreException.ofIllegalArgument(
@@ -226,6 +237,13 @@ public final class IndexSettings {
         } else if (!STORED_KEYS.matcher(key).matches() && !key.equals(RESTORE_SOURCE_KEY)) {
             throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
         }
+    }
+
+    /** Release 0.1.0 stored [false] and [_none], in any case, for no pipeline. */
+    private static String parsePipelineName(String text) {
+        return text.isEmpty() || text.equalsIgnoreCase("false") || text.equalsIgnoreCase(NO_PIPELINE)
+                ? NO_PIPELINE
+                : text;
     }
 
     private static Duration parseNonNegativeDuration(String text) {

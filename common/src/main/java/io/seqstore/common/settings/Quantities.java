@@ -37,6 +37,15 @@ public final class Quantities {
         return text.strip().equals("-1") ? Duration.ofMillis(-1) : Duration.ofNanos(parseQuantity(text, NANOS_BY_UNIT));
     }
 
+    /** Parses an age at which data is deleted. It refuses {@code M}, which means months in date math and minutes here. */
+    public static Duration parseRetention(String text) {
+        if (text.strip().endsWith("M")) {
+            throw new IllegalArgumentException(
+                    "the unit of [" + text + "] is ambiguous; use [d] for days or [m] for minutes");
+        }
+        return parseDuration(text);
+    }
+
     /** Parses text such as {@code 512mb}. {@code -1} gives -1. */
     public static long parseByteSize(String text) {
         return text.strip().equals("-1") ? -1 : parseQuantity(text, BYTES_BY_UNIT);

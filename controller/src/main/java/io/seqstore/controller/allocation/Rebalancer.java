@@ -48,6 +48,11 @@ public final class Rebalancer {
         int recoveringCount;
         int relocatingCount;
         int handoffCount;
+
+        /** A node without primaries has not compiled their code, so they grow by one or by a quarter per round. */
+        boolean acceptsHandoff() {
+            return handoffCount < Math.clamp((int) (primaryLoad / 4), 1, MAX_HANDOFFS_PER_TARGET);
+        }
     }
 
     private final ClusterMetadata metadata;
@@ -121,7 +126,7 @@ public final class Rebalancer {
             boolean leaving = copy.retiring()
                     || shard.assignedCopies().stream().anyMatch(other -> other.replacedCopyId() == copy.copyId());
             NodeMetadata node = metadata.getNode(copy.nodeName());
-            boolean recovering = node.isReachable() && !ClusterMetadata.isCopyStarted(shard, node);
+            boolean recovering = node.isReachable() && !metadata.isCopySearchReady(shard, node.name());
             load.copyLoad += leaving ? 0 : computeWeight(shard);
             load.relocatingCount += leaving ? 1 : 0;
             load.recoveringCount += recovering && shard.primaryNode() != null ? 1 : 0;
@@ -186,7 +191,7 @@ public final class Rebalancer {
                             && !node.isAtFloodStage()
                             && isStable.test(node))
                     .map(NodeMetadata::name)
-                    .filter(target -> getLoad(target).handoffCount < MAX_HANDOFFS_PER_TARGET)
+                    .filter(target -> getLoad(target).acceptsHandoff())
                     .min(Comparator.comparingDouble(target -> getLoad(target).primaryLoad))
                     .filter(target -> getLoad(target).primaryLoad
                             < load.primaryLoad

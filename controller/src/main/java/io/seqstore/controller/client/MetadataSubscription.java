@@ -49,6 +49,7 @@ public final class MetadataSubscription {
     private final ControllerPorts ports;
     private final Network network;
     private final EventLoop loop;
+    private final EventLoop diskLoop;
     private final LeaderRequests leaderRequests;
     private final List<NodeAddress> configuredControllers;
     private final WitnessStore witnessStore;
@@ -64,6 +65,7 @@ public final class MetadataSubscription {
     public MetadataSubscription(
             ControllerPorts ports,
             EventLoop loop,
+            EventLoop diskLoop,
             LeaderRequests leaderRequests,
             List<NodeAddress> configuredControllers,
             WitnessStore witnessStore) {
@@ -71,6 +73,7 @@ public final class MetadataSubscription {
         network = ports.getNetwork();
         nextWarningMillis = ports.getMonotonicMillis() + WARNING_INTERVAL_MILLIS / 5;
         this.loop = loop;
+        this.diskLoop = diskLoop;
         this.leaderRequests = leaderRequests;
         this.configuredControllers = configuredControllers;
         this.witnessStore = witnessStore;
@@ -139,7 +142,7 @@ public final class MetadataSubscription {
         MetadataPoll poll =
                 new MetadataPoll(witnessStore.getWitness(), metadata.getVersion(), leaderRequests.getLeaderTerm());
         network.request(controller, MessageTypes.POLL_METADATA, poll.encode(), POLL_TIMEOUT)
-                .thenAcceptAsync(response -> handleResponse(controller, response), loop)
+                .thenComposeAsync(response -> handleResponse(controller, response), loop)
                 .whenCompleteAsync(
                         (ignored, failure) -> {
                             if (failure == null) {
@@ -168,12 +171,12 @@ public final class MetadataSubscription {
         loop.schedule(delayMillis, () -> sendPoll(controller, failureCount));
     }
 
-    private void handleResponse(NodeAddress controller, WireReader response) {
+    private CompletableFuture<?> handleResponse(NodeAddress controller, WireReader response) {
         long leaderTerm = response.readVarLong();
         if (leaderTerm == 0) {
             reportedVoters.put(controller, ControllerMembership.readVoters(response));
             pollControllers();
-            return;
+            return CompletableFuture.allOf();
         }
         ClusterWitness witness = ClusterWitness.readFrom(response);
         long checksum = response.readLong();
@@ -194,12 +197,22 @@ public final class MetadataSubscription {
         }
         boolean newer = witness.metadataVersion() > metadata.getVersion();
         if (newer) {
-            updateWitness(witness, deltas);
+            updateWitness(witness);
         }
         // Controllers that recover from the loss of most of their disks can continue in a lower term.
         if (newer || leaderTerm > leaderRequests.getLeaderTerm()) {
             leaderRequests.setLeader(controller, leaderTerm);
         }
+        if (!newer || !needsDurableWitness(deltas)) {
+            publishUpdates(updates);
+            return CompletableFuture.allOf();
+        }
+        // A stalled disk must not block this loop, which sends the node's resignations. Another poll may end meanwhile.
+        return CompletableFuture.runAsync(witnessStore::persistWitness, diskLoop)
+                .thenRunAsync(() -> publishUpdates(computeUpdates(deltas)), loop);
+    }
+
+    private void publishUpdates(List<Update> updates) {
         updates.forEach(update -> publishMetadata(update.metadata(), update.delta()));
         waiters.forEach(Runnable::run);
     }
@@ -223,7 +236,15 @@ public final class MetadataSubscription {
      * Metadata that has lost an index would make this node delete its copies, so the witness is durable before the node
      * acts on a new index. A sole controller's log has no replica, so then this applies to every change.
      */
-    private void updateWitness(ClusterWitness newest, List<MetadataDelta> deltas) {
+    private boolean needsDurableWitness(List<MetadataDelta> deltas) {
+        return metadata.getVersion() == 0
+                || controllers.size() == 1
+                || deltas.stream()
+                        .flatMap(delta -> delta.changedIndices().stream())
+                        .anyMatch(index -> metadata.findIndex(index.indexId()) == null);
+    }
+
+    private void updateWitness(ClusterWitness newest) {
         ClusterWitness seen = witnessStore.getWitness();
         if (!witnessStore.getClusterUuid().isEmpty()
                 && (!seen.clusterUuid().equals(newest.clusterUuid())
@@ -232,11 +253,6 @@ public final class MetadataSubscription {
         }
         witnessStore.recordWitness(newest);
         network.setClusterUuid(newest.clusterUuid());
-        if (metadata.getVersion() == 0
-                || controllers.size() == 1
-                || deltas.stream().anyMatch(delta -> !delta.changedIndices().isEmpty())) {
-            witnessStore.persistWitness();
-        }
     }
 
     private void publishMetadata(ClusterMetadata updated, MetadataDelta delta) {

@@ -6,6 +6,11 @@ import java.util.concurrent.Executor;
 public interface EventLoop extends Executor {
     void schedule(long delayMillis, Runnable task);
 
+    @Override
+    default void execute(Runnable task) {
+        schedule(0, task);
+    }
+
     /** Runs {@code task} at once and then {@code intervalMillis} after each run, also after one that throws. */
     default void scheduleRepeated(long intervalMillis, Runnable task) {
         execute(new Runnable() {

@@ -14,6 +14,14 @@ public interface Messenger {
         CompletableFuture<WireWriter> handleMessage(NodeAddress sender, WireReader payload);
     }
 
+    /** Returns the empty response. */
+    static CompletableFuture<WireWriter> acknowledge() {
+        return CompletableFuture.completedFuture(new WireWriter(0));
+    }
+
+    /** Returns the loop of the sockets, on which a message costs no further wake-up. Its tasks must not block. */
+    EventLoop getIoLoop();
+
     void registerHandler(int messageType, Handler handler);
 
     void send(NodeAddress destination, int messageType, WireWriter payload);

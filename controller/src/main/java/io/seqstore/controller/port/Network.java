@@ -13,6 +13,9 @@ public interface Network extends Messenger {
     /** Tests the open connections to {@code peer}, so that a dead one closes before a request needs it. */
     void probeConnections(NodeAddress peer);
 
+    /** Refuses new connections with the nodes that cannot run at {@code level}. */
+    void setFeatureLevel(int level);
+
     /** Refuses new connections with the nodes of other clusters. */
     void setClusterUuid(String clusterUuid);
 }

@@ -11,6 +11,7 @@ public final class MessageTypes {
     public static final int READ_VERSION = 7;
     public static final int READ_WITNESS = 8;
     public static final int APPROVE_RECOVERY = 9;
+    public static final int RAFT_HEARTBEAT = 10;
     public static final int RAFT_MESSAGE = 11;
     public static final int RAFT_MEMBER_STATUS = 12;
 

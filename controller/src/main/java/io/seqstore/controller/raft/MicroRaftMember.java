@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.microraft.MembershipChangeMode;
-import io.microraft.Ordered;
-import io.microraft.RaftNode;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.EventLoop;
+import io.seqstore.controller.port.Messenger;
 import io.seqstore.controller.protocol.MessageTypes;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,12 +46,13 @@ public final class MicroRaftMember implements Raft {
         final MicroRaftStore store;
         final MicroRaftStateMachine stateMachine;
         final VotingGate gate;
-        long elapsedMillis;
+        final long startMillis;
 
         @Nullable
         MicroRaftNode node;
 
-        Session(MicroRaftStore store, MicroRaftStateMachine stateMachine, VotingGate gate) {
+        Session(MicroRaftStore store, MicroRaftStateMachine stateMachine, VotingGate gate, long startMillis) {
+            this.startMillis = startMillis;
             this.store = store;
             this.stateMachine = stateMachine;
             this.gate = gate;
@@ -78,7 +78,7 @@ public final class MicroRaftMember implements Raft {
     private final StateMachine stateMachine;
     private final String nodeName;
     private final NodeHost loop = new NodeHost();
-    private final TickTimer tickTimer;
+    private final RaftHeartbeats heartbeats;
     private final TimeoutBackoff backoff = new TimeoutBackoff();
     private final Map<String, NodeAddress> addressOverrides = new HashMap<>();
     private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
@@ -92,6 +92,7 @@ public final class MicroRaftMember implements Raft {
     private volatile boolean leaderKnown;
     private volatile long witnessedIndex;
     private @Nullable Session session;
+    private int timeoutMultiplier = 1;
     private long leaderTerm;
     private boolean stopped;
 
@@ -99,8 +100,12 @@ public final class MicroRaftMember implements Raft {
         this.settings = settings;
         this.ports = ports;
         this.stateMachine = stateMachine;
-        tickTimer = new TickTimer(loop, ports.monotonicMillis(), this::runTick, this::countTicksUntilDue);
         nodeName = settings.localAddress().name();
+        heartbeats = new RaftHeartbeats(nodeName, ports, loop, () -> {
+            if (session != null && session.node != null) {
+                session.node.handleSilence();
+            }
+        });
         settings.initialVoters().forEach(voter -> addressOverrides.put(voter.name(), voter));
         voters = resolveVoters(settings.initialVoters());
     }
@@ -108,6 +113,7 @@ public final class MicroRaftMember implements Raft {
     @Override
     public CompletableFuture<?> start() {
         loop.execute(this::openDirectory);
+        heartbeats.start();
         ports.messenger()
                 .registerHandler(
                         MessageTypes.RAFT_MESSAGE,
@@ -117,7 +123,7 @@ public final class MicroRaftMember implements Raft {
                                 // The response tells the leader that a large request is handled, fsync included.
                                 current.node.runTasks();
                             }
-                            return completedFuture(new WireWriter(0));
+                            return Messenger.acknowledge();
                         }));
         ports.messenger().registerHandler(MessageTypes.RAFT_MEMBER_STATUS, (_, _) -> {
             MemberStatus status = Optional.ofNullable(publishedStatus).orElse(readOnlyStatus);
@@ -144,7 +150,7 @@ public final class MicroRaftMember implements Raft {
     @Override
     public CompletableFuture<?> appendEntry(long term, byte[] payload) {
         return callLeader(node -> term == leaderTerm
-                ? node.replicate(payload)
+                ? node.getNode().replicate(payload)
                 : CompletableFuture.failedFuture(createUnavailableError("it does not lead term=" + term)));
     }
 
@@ -194,7 +200,7 @@ public final class MicroRaftMember implements Raft {
                         });
             } else if (removed.isEmpty()) {
                 // This commits an earlier change whose outcome was unknown.
-                return node.replicate(new byte[0]).thenApply(_ -> true);
+                return node.getNode().replicate(new byte[0]).thenApply(_ -> true);
             } else if (removed.get().name().equals(nodeName)) {
                 change = transferLeadership(node).thenRun(() -> {
                     throw createUnavailableError("it has transferred the leadership, so that it can be removed");
@@ -209,11 +215,9 @@ public final class MicroRaftMember implements Raft {
     @Override
     public void handleNodeDisconnected(String disconnectedName) {
         loop.execute(() -> {
-            if (session != null
-                    && session.node != null
-                    && disconnectedName.equals(session.node.getLeaderName())
-                    && !session.node.isLeader()) {
-                session.node.startElection();
+            NodeAddress leader = session == null || session.node == null ? null : session.node.findLeader();
+            if (leader != null && leader.name().equals(disconnectedName) && !disconnectedName.equals(nodeName)) {
+                requireNonNull(requireNonNull(session).node).startElection();
             }
         });
     }
@@ -265,11 +269,13 @@ public final class MicroRaftMember implements Raft {
             var store = openStore(directory, log);
             session = new Session(
                     store,
-                    new MicroRaftStateMachine(stateMachine, store),
+                    new MicroRaftStateMachine(stateMachine, store, heartbeats::beginSnapshot),
                     new VotingGate(
-                            settings, ports.random().nextLong(), directory.getState(), directory.isConfigurationNew()));
+                            settings, ports.random().nextLong(), directory.getState(), directory.isConfigurationNew()),
+                    getNowMillis());
             voters = resolveVoters(log.getVoters());
             session.stateMachine.restoreSnapshot();
+            pollPeers(session, 1);
         } catch (IOException | RuntimeException e) {
             if (!started.completeExceptionally(
                     new IOException("cannot open the controller directory [" + directory.getPath() + "]: " + e, e))) {
@@ -317,35 +323,20 @@ public final class MicroRaftMember implements Raft {
         }
     }
 
-    private void runTick() {
-        Session current = session;
-        if (current == null) {
+    /** Gives the gate the statuses of the peers until the directory is current. */
+    private void pollPeers(Session current, long roundCount) {
+        if (session != current || ports.directory().getState() == DirectoryState.CURRENT) {
             return;
         }
-        if (ports.directory().getState() != DirectoryState.CURRENT
-                && current.elapsedMillis % STATUS_INTERVAL_MILLIS == 0) {
-            requestStatuses(
-                    resolveVoters(current.gate.findPeers(getStatus(current))), loop, current.gate::recordStatus);
-        }
-        current.elapsedMillis += MicroRaftScheduler.TICK_MILLIS;
-        if (current.node != null) {
-            current.node.advanceTick(
-                    backoff.observeTick(current.store.getLog().term(), current.hasCommitInTerm()),
-                    current.isCaughtUp());
-        } else if (current.elapsedMillis % WARNING_INTERVAL_MILLIS == 0) {
+        requestStatuses(resolveVoters(current.gate.findPeers(getStatus(current))), loop, current.gate::recordStatus);
+        loop.schedule(STATUS_INTERVAL_MILLIS, () -> pollPeers(current, roundCount + 1));
+        if (current.node == null && roundCount * STATUS_INTERVAL_MILLIS % WARNING_INTERVAL_MILLIS == 0) {
             LOG.warn(
                     "this controller's directory may be empty or old, so it does not vote until it has heard from {}"
                             + "; start a lost controller with an empty path.data, or see cluster.controller_rejoin_timeout"
                             + "; if all are running, the one with the most advanced Raft log has logged the reason",
                     current.gate.findPeers(getStatus(current)));
         }
-    }
-
-    /** Until the directory is current, the gate needs every tick. */
-    private int countTicksUntilDue() {
-        return session == null || session.node == null || ports.directory().getState() != DirectoryState.CURRENT
-                ? 1
-                : session.node.countTicksUntilDue();
     }
 
     /** Follows every task: runs what the task has queued in MicroRaft, and acts on the result. */
@@ -372,7 +363,7 @@ public final class MicroRaftMember implements Raft {
     private boolean runNode(Session current) throws IOException {
         boolean verified = ports.directory().getState() == DirectoryState.CURRENT;
         if (!verified) {
-            current.gate.evaluateStatuses(getStatus(current), current.elapsedMillis);
+            current.gate.evaluateStatuses(getStatus(current), getNowMillis() - current.startMillis);
         }
         if (current.node == null) {
             if (!current.gate.isOpen()) {
@@ -386,6 +377,7 @@ public final class MicroRaftMember implements Raft {
             current.node.startElection();
         }
         MicroRaftNode node = current.node;
+        node.fireTimers(timeoutMultiplier, current.isCaughtUp());
         if (!node.runTasks() || current.store.getFailure() != null) {
             return false;
         }
@@ -411,7 +403,9 @@ public final class MicroRaftMember implements Raft {
         }
         voters = resolveVoters(
                 Voter.toAddresses(node.getNode().getEffectiveMembers().getVotingMembers()));
-        leaderKnown = node.getLeaderName() != null;
+        leaderKnown = node.findLeader() != null;
+        timeoutMultiplier =
+                backoff.observeTerm(current.store.getLog().term(), current.hasCommitInTerm(), getNowMillis());
         updateLeaderTerm(
                 node.isLeader() && current.hasCommitInTerm()
                         ? current.store.getLog().term()
@@ -428,14 +422,17 @@ public final class MicroRaftMember implements Raft {
     }
 
     /** The successor is the voter that answers first. */
-    private CompletableFuture<Ordered<Object>> transferLeadership(RaftNode node) {
+    private CompletableFuture<?> transferLeadership(MicroRaftNode node) {
         return waitForStatuses(getOtherVoters(), 1, loop, MemberStatus::isCurrent)
-                .thenCompose(successor -> node.transferLeadership(new Voter(successor)));
+                .thenCompose(successor -> node.transferLeadership(successor));
     }
 
     private CompletableFuture<?> changeVoter(NodeAddress voter, MembershipChangeMode mode) {
-        return callLeader(node -> node.changeMembership(
-                new Voter(voter), mode, node.getCommittedMembers().getLogIndex()));
+        return callLeader(node -> node.getNode()
+                .changeMembership(
+                        new Voter(voter),
+                        mode,
+                        node.getNode().getCommittedMembers().getLogIndex()));
     }
 
     /** Completes with the last of the first {@code count} members that answer with a status that meets {@code condition}. */
@@ -519,10 +516,14 @@ public final class MicroRaftMember implements Raft {
         return result;
     }
 
-    private <T> CompletableFuture<T> callLeader(Function<RaftNode, CompletableFuture<T>> call) {
+    private <T> CompletableFuture<T> callLeader(Function<MicroRaftNode, CompletableFuture<T>> call) {
         return callSession(current -> current.node == null || leaderTerm == 0
                 ? CompletableFuture.failedFuture(createUnavailableError("it is not the leader"))
-                : call.apply(current.node.getNode()));
+                : call.apply(current.node));
+    }
+
+    private long getNowMillis() {
+        return ports.monotonicMillis().getAsLong();
     }
 
     private StoreException createUnavailableError(String reason) {
@@ -530,11 +531,6 @@ public final class MicroRaftMember implements Raft {
     }
 
     private final class NodeHost implements EventLoop, MicroRaftNode.Host {
-        @Override
-        public void execute(Runnable task) {
-            ports.eventLoop().execute(() -> runTask(task));
-        }
-
         @Override
         public void schedule(long delayMillis, Runnable task) {
             ports.eventLoop().schedule(delayMillis, () -> runTask(task));
@@ -569,7 +565,7 @@ public final class MicroRaftMember implements Raft {
 
         private void runTask(Runnable task) {
             try {
-                tickTimer.beginTask();
+                heartbeats.beginTask();
                 task.run();
             } finally {
                 finishTask();
@@ -583,7 +579,14 @@ public final class MicroRaftMember implements Raft {
                     publishStatus();
                 }
             } finally {
-                tickTimer.endTask();
+                heartbeats.endTask(
+                        session == null || session.node == null
+                                ? null
+                                : new RaftHeartbeats.Role(
+                                        session.store.getLog().term(),
+                                        session.node.findLeader(),
+                                        voters,
+                                        timeoutMultiplier));
             }
         }
     }

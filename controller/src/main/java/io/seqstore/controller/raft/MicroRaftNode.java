@@ -23,7 +23,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class MicroRaftNode implements Transport {
     private static final int ELECTION_ATTEMPT_COUNT = 20;
     private static final long ELECTION_RETRY_MILLIS = 10;
-    private static final int PRE_VOTE_TICKS = 4;
+    private static final long PRE_VOTE_MILLIS = 100;
     private static final Duration LARGE_REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     /** The member's part. */
@@ -55,6 +57,7 @@ final class MicroRaftNode implements Transport {
     private final Voter localVoter;
     private final Host host;
     private final Messenger messenger;
+    private final LongSupplier clock;
     private final MicroRaftStore store;
     private final MicroRaftScheduler scheduler;
     private final RaftNode node;
@@ -65,11 +68,10 @@ final class MicroRaftNode implements Transport {
     private int acknowledgedTerm;
     private int remainingAttemptCount;
     private int attemptTerm;
-    private long tickCount;
-    /** Until this tick, this node's pre-vote takes precedence over that of a less advanced candidate. */
-    private long precedenceEndTick;
-    /** Until this tick, this node leaves the election to a candidate that got its pre-vote. */
-    private long yieldEndTick;
+    /** Until this time, this node's pre-vote takes precedence over that of a less advanced candidate. */
+    private long precedenceEndMillis = Long.MIN_VALUE;
+    /** Until this time, this node leaves the election to a candidate that got its pre-vote. */
+    private long yieldEndMillis = Long.MIN_VALUE;
 
     MicroRaftNode(
             RaftSettings settings,
@@ -82,7 +84,8 @@ final class MicroRaftNode implements Transport {
         this.store = store;
         localVoter = new Voter(settings.localAddress());
         messenger = ports.messenger();
-        scheduler = new MicroRaftScheduler(ports.random());
+        scheduler = new MicroRaftScheduler(ports, host.getEventLoop());
+        clock = ports.monotonicMillis();
         RaftConfig config = RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(MicroRaftScheduler.HEARTBEAT_SECONDS)
                 .setLeaderHeartbeatTimeoutSecs(MicroRaftScheduler.TIMEOUT_SECONDS)
@@ -112,12 +115,14 @@ final class MicroRaftNode implements Transport {
     }
 
     @Nullable
-    String getLeaderName() {
-        return node.getTerm().getLeaderEndpoint() instanceof Voter leader ? leader.getId() : null;
+    NodeAddress findLeader() {
+        return node.getTerm().getLeaderEndpoint() instanceof Voter leader
+                ? host.resolveAddress(leader.address())
+                : null;
     }
 
     boolean isLeader() {
-        return localVoter.getId().equals(getLeaderName());
+        return localVoter.equals(node.getTerm().getLeaderEndpoint());
     }
 
     /** Runs what MicroRaft has queued, and returns whether it is still running. */
@@ -133,16 +138,25 @@ final class MicroRaftNode implements Transport {
     }
 
     /** A member that has not caught up gets no timeout, since it could elect itself from an early list of voters. */
-    void advanceTick(int timeoutMultiplier, boolean caughtUp) {
-        tickCount++;
-        scheduler.advanceTick(timeoutMultiplier);
+    void fireTimers(int timeoutMultiplier, boolean caughtUp) {
+        scheduler.setTimeoutMultiplier(timeoutMultiplier);
         if (caughtUp) {
             scheduler.fireTimers(false);
         }
     }
 
-    int countTicksUntilDue() {
-        return scheduler.countTicksUntilDue();
+    /** Makes a leader step down, and any other member a candidate. Other followers may notice a lost leader a little later. */
+    void handleSilence() {
+        if (findLeader() == null) {
+            expireTimeouts();
+        } else {
+            startElection();
+        }
+    }
+
+    CompletableFuture<?> transferLeadership(NodeAddress successor) {
+        scheduler.setTransferring(true);
+        return node.transferLeadership(new Voter(successor)).whenComplete((_, _) -> scheduler.setTransferring(false));
     }
 
     /** Lets the timeouts expire repeatedly, until the term changes or a leader is heard. */
@@ -158,7 +172,7 @@ final class MicroRaftNode implements Transport {
     void handleMessage(RaftMessage message) {
         int term = node.getTerm().getTerm();
         if (term != acknowledgedTerm) {
-            yieldEndTick = 0;
+            yieldEndMillis = Long.MIN_VALUE;
             acknowledgedTerm = term;
             acknowledgments = new FollowerAcknowledgments();
         }
@@ -171,7 +185,7 @@ final class MicroRaftNode implements Transport {
                 && isLeader()
                 && acknowledgments.showsLostEntry(response)) {
             startElection();
-        } else if (message instanceof PreVoteResponse && message.getTerm() > term + 1 && getLeaderName() == null) {
+        } else if (message instanceof PreVoteResponse && message.getTerm() > term + 1 && findLeader() == null) {
             // MicroRaft takes no term from a pre-vote, so the only voter that can be elected could be refused for ever.
             host.restartNode(message.getTerm());
         } else if (admitMessage(message, term)) {
@@ -189,12 +203,12 @@ final class MicroRaftNode implements Transport {
             return;
         }
         if (message instanceof PreVoteResponse response && response.isGranted()) {
-            yieldEndTick = tickCount + PRE_VOTE_TICKS;
+            yieldEndMillis = clock.getAsLong() + PRE_VOTE_MILLIS;
         } else if (message instanceof PreVoteRequest) {
-            if (tickCount < yieldEndTick) {
+            if (clock.getAsLong() < yieldEndMillis) {
                 return;
             }
-            precedenceEndTick = tickCount + PRE_VOTE_TICKS;
+            precedenceEndMillis = clock.getAsLong() + PRE_VOTE_MILLIS;
         }
         try {
             store.flushVote();
@@ -230,8 +244,8 @@ final class MicroRaftNode implements Transport {
         if (message instanceof AppendEntriesRequest && message.getTerm() >= term) {
             attemptTerm = -1;
         } else if (message instanceof PreVoteResponse response) {
-            precedenceEndTick = response.isGranted() ? precedenceEndTick : 0;
-            return tickCount >= yieldEndTick;
+            precedenceEndMillis = response.isGranted() ? precedenceEndMillis : Long.MIN_VALUE;
+            return clock.getAsLong() >= yieldEndMillis;
         }
         EntryId candidateEntry = findCandidateEntry(message);
         if (candidateEntry == null) {
@@ -241,19 +255,23 @@ final class MicroRaftNode implements Transport {
         boolean preferred =
                 order != 0 ? order > 0 : ((Voter) message.getSender()).getId().compareTo(localVoter.getId()) < 0;
         return host.acceptsCandidate(candidateEntry)
-                && (preferred || message instanceof VoteRequest || tickCount >= precedenceEndTick);
+                && (preferred || message instanceof VoteRequest || clock.getAsLong() >= precedenceEndMillis);
     }
 
     private void attemptElection() {
         if (node.getTerm().getTerm() != attemptTerm) {
             remainingAttemptCount = 0;
         } else if (--remainingAttemptCount > 0) {
-            scheduler.expireClock();
-            if (tickCount >= yieldEndTick
-                    && host.acceptsCandidate(store.getLog().getLastEntry())) {
-                scheduler.fireTimers(true);
-            }
+            expireTimeouts();
             host.getEventLoop().schedule(ELECTION_RETRY_MILLIS, this::attemptElection);
+        }
+    }
+
+    private void expireTimeouts() {
+        scheduler.expireClock();
+        if (clock.getAsLong() >= yieldEndMillis
+                && host.acceptsCandidate(store.getLog().getLastEntry())) {
+            scheduler.fireTimers(true);
         }
     }
 

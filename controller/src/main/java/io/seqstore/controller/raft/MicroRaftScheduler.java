@@ -1,6 +1,7 @@
 package io.seqstore.controller.raft;
 
 import io.microraft.executor.RaftNodeExecutor;
+import io.seqstore.controller.port.EventLoop;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -10,16 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 
 /**
- * MicroRaft's executor and clock. Time advances only by ticks, so a member never takes its own pause or fsync for the
- * silence of another. Not thread-safe.
+ * MicroRaft's executor and clock. The clock stands still until {@link #expireClock}, so only {@link RaftHeartbeats} decides
+ * that a peer is silent. Not thread-safe.
  */
 final class MicroRaftScheduler implements RaftNodeExecutor {
-    static final long TICK_MILLIS = 25;
-
-    /** MicroRaft takes whole seconds, so its clock runs this much faster: one second lasts 125 ms. */
+    /** MicroRaft's retry delays are divided by this, so that it repeats a lost request after 125 ms instead of a second. */
     private static final int TIME_SCALE = 8;
 
     static final long HEARTBEAT_SECONDS = 1;
@@ -30,48 +28,46 @@ final class MicroRaftScheduler implements RaftNodeExecutor {
 
     private record Timer(long dueMillis, Runnable task) {}
 
-    private final RandomGenerator random;
+    private final RaftPorts ports;
+    private final EventLoop loop;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final List<Timer> timers = new ArrayList<>();
-    private long timerMillis;
+
     /** MicroRaft takes time 0 for the last heartbeat of a leader, which must have expired at the start. */
-    private long clockMillis = TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS);
+    private long clockSeconds = TIMEOUT_SECONDS;
 
     private int timeoutMultiplier = 1;
+    private boolean transferring;
 
-    MicroRaftScheduler(RandomGenerator random) {
-        this.random = random;
+    /** Each task of {@code loop} must be followed by {@link #fireTimers} and {@link #runTasks}. */
+    MicroRaftScheduler(RaftPorts ports, EventLoop loop) {
+        this.ports = ports;
+        this.loop = loop;
     }
 
     Clock createClock() {
-        InstantSource source = () -> Instant.ofEpochMilli(clockMillis);
+        InstantSource source = () -> Instant.ofEpochSecond(clockSeconds);
         return source.withZone(ZoneOffset.UTC);
     }
 
-    /** Slows all timeouts by {@code multiplier}, but not the heartbeats. */
-    void advanceTick(int multiplier) {
+    void setTimeoutMultiplier(int multiplier) {
         timeoutMultiplier = multiplier;
-        timerMillis += TICK_MILLIS * TIME_SCALE;
-        clockMillis += TICK_MILLIS * TIME_SCALE / multiplier;
     }
 
-    /** Returns the number of ticks after which the first timer is due, or 1 if there is no timer. */
-    int countTicksUntilDue() {
-        long dueMillis = timers.isEmpty() ? timerMillis : Long.MAX_VALUE;
-        for (Timer timer : timers) {
-            dueMillis = Math.min(dueMillis, timer.dueMillis);
-        }
-        return (int) Math.max(1, Math.ceilDiv(dueMillis - timerMillis, TICK_MILLIS * TIME_SCALE));
+    /** A transfer of the leadership is retried at the period of the heartbeats, which is then as short as other retries. */
+    void setTransferring(boolean newTransferring) {
+        transferring = newTransferring;
     }
 
     /** Advances the clock as if nothing had been heard for a timeout. */
     void expireClock() {
-        clockMillis += TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS);
+        clockSeconds += TIMEOUT_SECONDS;
     }
 
     /** Queues the timers that are due, or all of them. */
     void fireTimers(boolean early) {
-        timers.removeIf(timer -> (early || timer.dueMillis <= timerMillis) && tasks.add(timer.task));
+        long nowMillis = ports.monotonicMillis().getAsLong();
+        timers.removeIf(timer -> (early || timer.dueMillis <= nowMillis) && tasks.add(timer.task));
     }
 
     void runTasks() {
@@ -90,11 +86,14 @@ final class MicroRaftScheduler implements RaftNodeExecutor {
         tasks.add(task);
     }
 
+    /** MicroRaft gives its periods in seconds, and its timeouts in milliseconds. */
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        long delayMillis = unit.toMillis(delay);
-        int multiplier = delayMillis == TimeUnit.SECONDS.toMillis(HEARTBEAT_SECONDS) ? 1 : timeoutMultiplier;
-        timers.add(new Timer(
-                timerMillis + (long) (delayMillis * multiplier * random.nextDouble(1, MAX_JITTER_FACTOR)), task));
+        double factor = unit == TimeUnit.SECONDS && !transferring
+                ? 1
+                : timeoutMultiplier * ports.random().nextDouble(1, MAX_JITTER_FACTOR) / TIME_SCALE;
+        long delayMillis = (long) (unit.toMillis(delay) * factor);
+        timers.add(new Timer(ports.monotonicMillis().getAsLong() + delayMillis, task));
+        loop.schedule(delayMillis, () -> {});
     }
 }

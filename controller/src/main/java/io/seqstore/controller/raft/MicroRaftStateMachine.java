@@ -12,10 +12,12 @@ final class MicroRaftStateMachine implements StateMachine {
 
     private final Raft.StateMachine target;
     private final MicroRaftStore store;
+    private final Runnable snapshotListener;
     private long appliedIndex;
     private @Nullable RuntimeException failure;
 
-    MicroRaftStateMachine(Raft.StateMachine target, MicroRaftStore store) {
+    MicroRaftStateMachine(Raft.StateMachine target, MicroRaftStore store, Runnable snapshotListener) {
+        this.snapshotListener = snapshotListener;
         this.target = target;
         this.store = store;
     }
@@ -52,6 +54,7 @@ final class MicroRaftStateMachine implements StateMachine {
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+        snapshotListener.run();
         applyVoterChanges(index);
         callTarget(() -> MicroRaftCodec.splitState(target.takeSnapshot()).forEach(chunkConsumer));
     }

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 /**
  * The environment of a Raft member, which has no thread, clock, random source or socket of its own.
  *
- * @param eventLoop blocks on the disk, and measures time in ticks. In production it runs nothing else.
+ * @param eventLoop blocks on the disk. In production it runs nothing else.
  * @param random used only on {@code eventLoop}
  */
 public record RaftPorts(

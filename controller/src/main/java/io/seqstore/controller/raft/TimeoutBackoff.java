@@ -12,17 +12,18 @@ final class TimeoutBackoff {
 
     private long lastTerm;
     private boolean committed = true;
-    private long committedMillis;
+    private long decayStartMillis;
     private int failedTermCount;
 
-    /** Returns the multiplier after a tick in {@code term}, in which {@code termHasCommit} tells whether it succeeded. */
-    int observeTick(long term, boolean termHasCommit) {
+    /** Returns the multiplier in {@code term}, of which {@code termHasCommit} tells whether it has succeeded. */
+    int observeTerm(long term, boolean termHasCommit, long nowMillis) {
         if (term != lastTerm && !committed) {
             failedTermCount = Math.min(MAX_FAILED_TERM_COUNT, failedTermCount + 1);
         }
-        committedMillis = termHasCommit ? committedMillis + MicroRaftScheduler.TICK_MILLIS : 0;
-        if (committedMillis >= DECAY_MILLIS) {
-            committedMillis = 0;
+        if (!committed || !termHasCommit) {
+            decayStartMillis = nowMillis;
+        } else if (nowMillis - decayStartMillis >= DECAY_MILLIS) {
+            decayStartMillis = nowMillis;
             failedTermCount = Math.max(0, failedTermCount - 1);
         }
         lastTerm = term;

@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.port.ControllerPorts;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Messenger;
 import io.seqstore.controller.protocol.ClusterWitness;
@@ -18,10 +19,8 @@ import io.seqstore.controller.raft.Raft;
 import io.seqstore.controller.raft.RaftLog;
 import io.seqstore.controller.state.AppliedState;
 import io.seqstore.controller.state.Command.AcceptMetadataLoss;
-import io.seqstore.storage.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +31,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,8 +52,7 @@ public final class MetadataRecovery {
     private final Raft raft;
     private final EventLoop loop;
     private final Messenger messenger;
-    private final Path dataDirectory;
-    private final RandomGenerator random;
+    private final ControllerPorts ports;
     private final Function<RaftLog, AppliedState> logReplayer;
     private final MetadataLossReport report;
     private final UnmatchedWitnesses unmatchedWitnesses = new UnmatchedWitnesses();
@@ -63,27 +60,18 @@ public final class MetadataRecovery {
     private @Nullable String reportedText;
     private boolean previousRoundBlocked;
     private boolean roundRunning;
-    private long elapsedMillis;
-    private long nextRoundMillis;
+    private long nextRoundMillis = Long.MIN_VALUE;
 
     /** {@code logReplayer} returns the state that would result if the whole log were committed. */
     public MetadataRecovery(
-            String nodeName,
-            Raft raft,
-            EventLoop loop,
-            Messenger messenger,
-            Disk disk,
-            Path dataDirectory,
-            RandomGenerator random,
-            Function<RaftLog, AppliedState> logReplayer) {
-        this.nodeName = nodeName;
+            Raft raft, EventLoop loop, ControllerPorts ports, Function<RaftLog, AppliedState> logReplayer) {
         this.raft = raft;
         this.loop = loop;
-        this.messenger = messenger;
-        this.dataDirectory = dataDirectory;
-        this.random = random;
+        this.ports = ports;
         this.logReplayer = logReplayer;
-        report = new MetadataLossReport(disk, dataDirectory);
+        nodeName = ports.getNetwork().getLocalAddress().name();
+        messenger = ports.getNetwork();
+        report = new MetadataLossReport(ports.getDisk(), ports.getDataDirectory());
     }
 
     /** Any thread may call it. */
@@ -96,7 +84,7 @@ public final class MetadataRecovery {
 
     /** Notes what a node has seen committed. No candidate with a shorter log is supported. */
     public void recordWitness(String witnessName, ClusterWitness witness) {
-        unmatchedWitnesses.recordWitness(witnessName, witness, elapsedMillis);
+        unmatchedWitnesses.recordWitness(witnessName, witness, ports.getMonotonicMillis());
         updateWitnessedIndex();
     }
 
@@ -133,13 +121,12 @@ public final class MetadataRecovery {
     }
 
     /** Starts a round if one is due. A failed round or request is repeated in the next round. */
-    public void advanceTime(long tickMillis) {
-        elapsedMillis += tickMillis;
-        if (roundRunning || elapsedMillis < nextRoundMillis) {
+    public void startRoundIfDue() {
+        if (roundRunning || ports.getMonotonicMillis() < nextRoundMillis) {
             return;
         }
         // These precede the statuses, so the most advanced log contains them unless entries were lost.
-        Map<String, ClusterWitness> witnesses = unmatchedWitnesses.findOverdueWitnesses(elapsedMillis);
+        Map<String, ClusterWitness> witnesses = unmatchedWitnesses.findOverdueWitnesses(ports.getMonotonicMillis());
         if (raft.hasLeader() && witnesses.isEmpty()) {
             withdrawReport();
             return;
@@ -184,7 +171,7 @@ public final class MetadataRecovery {
     /** Returns whether the cluster may continue. Otherwise it reports the {@code problems}. */
     private boolean decideRecovery(ClusterMetadata metadata, List<String> problems, Set<String> witnessNames) {
         if (metadata.getVersion() > 0) {
-            nextRoundMillis = elapsedMillis + REPLAY_INTERVAL_MILLIS;
+            nextRoundMillis = ports.getMonotonicMillis() + REPLAY_INTERVAL_MILLIS;
         }
         if (problems.isEmpty()) {
             return true;
@@ -202,7 +189,7 @@ public final class MetadataRecovery {
         try {
             if (acceptedLoss == null && report.isAccepted()) {
                 LOG.warn("an operator accepted the loss of metadata: {}", problems);
-                acceptedLoss = new AcceptMetadataLoss(random.nextLong());
+                acceptedLoss = new AcceptMetadataLoss(ports.getRandom().nextLong());
             } else if (acceptedLoss == null) {
                 publishReport(problems);
             }
@@ -253,8 +240,7 @@ public final class MetadataRecovery {
                                         new WireWriter(0),
                                         REQUEST_TIMEOUT)
                                 .thenAcceptAsync(
-                                        response ->
-                                                witnesses.put(response.readString(), ClusterWitness.readFrom(response)),
+                                        response -> witnesses.put(node.name(), ClusterWitness.readFrom(response)),
                                         loop))
                         .toArray(CompletableFuture[]::new))
                 .handleAsync(
@@ -284,7 +270,8 @@ public final class MetadataRecovery {
         String text = "the cluster serves no metadata, because committed changes may be lost: "
                 + String.join("; ", problems)
                 + ". Restart the controllers on their original disks, or start all nodes that still exist and run on node ["
-                + nodeName + "]: seqstore recover-metadata " + dataDirectory.toAbsolutePath() + " --accept-data-loss";
+                + nodeName + "]: seqstore recover-metadata "
+                + ports.getDataDirectory().toAbsolutePath() + " --accept-data-loss";
         logOnce(text);
         if (!text.equals(report.readReport())) {
             report.writeReport(text);

@@ -59,10 +59,10 @@ final class CommandQueue {
         leaderTerm = term;
     }
 
-    /** Returns whether a timeout has passed, or the clock has moved back. */
-    boolean isPlanDue() {
+    /** Returns the time until a timeout needs a plan, or 0 if the clock has moved back. */
+    long computePlanDelayMillis() {
         long nowMillis = wallClock.getAsLong();
-        return nowMillis >= nextDeadlineMillis || nowMillis < state.getTimeMillis();
+        return nowMillis < state.getTimeMillis() ? 0 : nextDeadlineMillis - nowMillis;
     }
 
     /** Completes on the event loop, with the resulting metadata version and the {@link CommandResult}s. */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerCore {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerCore.class);
-    private static final int TICKS_PER_SECOND = (int) (1_000 / FailureDetector.TICK_MILLIS);
+    private static final long MAINTENANCE_INTERVAL_MILLIS = RebalanceScheduler.INTERVAL_MILLIS;
 
     private final ControllerPorts ports;
     private final Network network;
@@ -56,6 +57,7 @@ public final class ControllerCore {
     private final PlannerWarmup plannerWarmup;
     private final MetadataPublisher publisher = new MetadataPublisher();
     private final CompletableFuture<?> failure = new CompletableFuture<>();
+    private final AtomicBoolean rebalanceQueued = new AtomicBoolean();
     private volatile AppliedState state = AppliedState.INITIAL;
 
     /** The term that Raft has elected this controller for, or 0. */
@@ -65,7 +67,8 @@ public final class ControllerCore {
     private volatile long leaderTerm;
 
     private volatile boolean elected;
-    private long tickCount;
+    private long tickDueMillis = Long.MAX_VALUE;
+    private long maintenanceDueMillis;
     private boolean stateChangeInFlight;
     private CompletableFuture<?> voterChange = CompletableFuture.completedFuture(true);
     private long voterChangeTerm;
@@ -77,6 +80,7 @@ public final class ControllerCore {
         nodeName = network.getLocalAddress().name();
         loop = ports.createEventLoop("controller");
         rebalanceLoop = ports.createEventLoop("rebalancer");
+        maintenanceDueMillis = ports.getMonotonicMillis();
         nodeTimeout = options.nodeTimeout();
         raft = raftFactory.apply(new StateApplier(
                 applied -> loop.execute(() -> followState(applied)),
@@ -85,19 +89,11 @@ public final class ControllerCore {
                     loop.execute(() -> followElection(term));
                 },
                 failure::completeExceptionally));
-        recovery = new MetadataRecovery(
-                nodeName,
-                raft,
-                loop,
-                network,
-                ports.getDisk(),
-                ports.getDataDirectory(),
-                ports.getRandom(),
-                StateApplier::replayLog);
+        recovery = new MetadataRecovery(raft, loop, ports, StateApplier::replayLog);
         commandQueue =
                 new CommandQueue(nodeName, raft, loop, new Planner(options.placementRule()), ports::getWallClockMillis);
         plannerWarmup = new PlannerWarmup(options.placementRule());
-        failureDetector = new FailureDetector(nodeTimeout.toMillis());
+        failureDetector = new FailureDetector(nodeTimeout.toMillis(), ports::getMonotonicMillis);
         rebalanceScheduler = new RebalanceScheduler(
                 options.lowWatermarkPercent(), options.highWatermarkPercent(), options.rebalanceDelay());
     }
@@ -110,15 +106,14 @@ public final class ControllerCore {
     public CompletableFuture<?> start(ClusterWitness localWitness) throws IOException {
         recovery.recordWitness(nodeName, localWitness);
         recovery.start();
-        registerHandler(MessageTypes.HEARTBEAT, loop, this::handleHeartbeat);
+        network.registerHandler(MessageTypes.HEARTBEAT, this::handleHeartbeat);
         registerHandler(MessageTypes.POLL_METADATA, loop, this::handlePoll);
         registerHandler(MessageTypes.SUBMIT_COMMANDS, loop, this::handleCommands);
         registerHandler(MessageTypes.CHANGE_VOTERS, loop, this::handleVoterChange);
         registerHandler(MessageTypes.READ_VERSION, loop, this::handleVersionRead);
         registerHandler(MessageTypes.REPORT_USAGE, rebalanceLoop, this::handleUsage);
         network.addDisconnectListener(this::probeDisconnectedNode);
-        loop.scheduleRepeated(FailureDetector.TICK_MILLIS, this::runTick);
-        rebalanceLoop.scheduleRepeated(RebalanceScheduler.INTERVAL_MILLIS, this::runRebalanceRound);
+        loop.execute(this::runTick);
         return raft.start();
     }
 
@@ -165,17 +160,26 @@ public final class ControllerCore {
 
     private CompletableFuture<WireWriter> handleUsage(NodeAddress sender, WireReader payload) {
         rebalanceScheduler.recordUsage(sender.name(), NodeUsage.readFrom(payload));
-        return CompletableFuture.completedFuture(new WireWriter(0));
+        return Messenger.acknowledge();
     }
 
+    /** Runs on the I/O thread, and wakes the event loop only if the heartbeat may change something. */
     private CompletableFuture<WireWriter> handleHeartbeat(NodeAddress sender, WireReader payload) {
         Heartbeat heartbeat = Heartbeat.readFrom(payload);
-        recordWitness(sender.name(), heartbeat.witness());
         failureDetector.recordHeartbeat(sender.name(), heartbeat);
-        if (heartbeat.stopping()) {
-            proposeStateChanges();
+        AppliedState applied = state;
+        NodeMetadata node = applied.metadata().findNode(sender.name());
+        if (node == null || !node.isLive() || heartbeat.stopping() || applied.lacksChangesOf(heartbeat.witness())) {
+            loop.execute(() -> {
+                recordWitness(sender.name(), heartbeat.witness());
+                if (node != null
+                        && node.isLive() == heartbeat.stopping()
+                        && node.incarnation() == heartbeat.incarnation()) {
+                    proposeStateChanges();
+                }
+            });
         }
-        return CompletableFuture.completedFuture(new WireWriter(0));
+        return Messenger.acknowledge();
     }
 
     private CompletableFuture<WireWriter> handlePoll(NodeAddress sender, WireReader payload) {
@@ -261,27 +265,58 @@ public final class ControllerCore {
         }
     }
 
-    /** Balancing visits every shard, so it has its own loop and never delays a failover. */
-    private void runRebalanceRound() {
-        if (leaderTerm > 0) {
-            List<Command> commands = rebalanceScheduler.planRound(state.metadata(), ports.getWallClockMillis());
-            loop.execute(() -> proposeCommands(commands));
-        } else {
-            rebalanceScheduler.recordFollowerRole(ports.getWallClockMillis());
-            plannerWarmup.warmUpIfGrown(state.state());
+    private void runTick() {
+        long nowMillis = ports.getMonotonicMillis();
+        tickDueMillis = Long.MAX_VALUE;
+        failureDetector.setCheckDueMillis(nowMillis);
+        if (nowMillis >= maintenanceDueMillis) {
+            maintenanceDueMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+            runMaintenance();
+        }
+        recovery.startRoundIfDue();
+        updateLeadership();
+    }
+
+    /** Moves the next tick forward to the first deadline. An idle controller wakes only for its maintenance. */
+    private void scheduleTick() {
+        long nowMillis = ports.getMonotonicMillis();
+        long delayMillis = Math.max(0, maintenanceDueMillis - nowMillis);
+        if (!raft.hasLeader() || recovery.isStateIncomplete()) {
+            delayMillis = Math.min(delayMillis, FailureDetector.TICK_MILLIS);
+        } else if (leaderTerm > 0) {
+            delayMillis = Math.min(delayMillis, failureDetector.computeCheckDelayMillis(state.metadata()));
+            delayMillis =
+                    Math.min(delayMillis, Math.max(FailureDetector.TICK_MILLIS, commandQueue.computePlanDelayMillis()));
+        }
+        long dueMillis = nowMillis + delayMillis;
+        if (dueMillis < tickDueMillis) {
+            tickDueMillis = dueMillis;
+            failureDetector.setCheckDueMillis(dueMillis);
+            loop.schedule(delayMillis, () -> {
+                if (tickDueMillis == dueMillis) {
+                    runTick();
+                }
+            });
         }
     }
 
-    private void runTick() {
-        failureDetector.advanceTick();
-        recovery.advanceTime(FailureDetector.TICK_MILLIS);
-        updateLeadership();
-        if (++tickCount % TICKS_PER_SECOND == 0) {
-            publisher.expirePolls(raft.getVoters(), ports.getMonotonicMillis());
-            failureDetector.removeDepartedNodes(state.metadata());
-            if (leaderTerm > 0) {
-                proposeCommands(failureDetector.collectLogPositions());
+    private void runMaintenance() {
+        publisher.expirePolls(raft.getVoters(), ports.getMonotonicMillis());
+        failureDetector.removeDepartedNodes(state.metadata());
+        if (leaderTerm > 0) {
+            proposeCommands(failureDetector.collectLogPositions());
+            // Balancing visits every shard, so it has its own loop and never delays a failover.
+            if (!rebalanceQueued.getAndSet(true)) {
+                rebalanceLoop.execute(this::runRebalanceRound);
             }
+        }
+    }
+
+    private void runRebalanceRound() {
+        rebalanceQueued.set(false);
+        List<Command> commands = rebalanceScheduler.planRound(state.metadata(), ports.getWallClockMillis());
+        if (!commands.isEmpty()) {
+            loop.execute(() -> proposeCommands(commands));
         }
     }
 
@@ -300,11 +335,14 @@ public final class ControllerCore {
         if (leaderTerm == 0) {
             updateLeadership();
         }
+        scheduleTick();
         MetadataDelta delta = applied.delta();
         if (leaderTerm > 0 && delta != null) {
             NodeChangeLog.logChanges(previous, delta);
             rebalanceLoop.execute(() -> rebalanceScheduler.recordChanges(
                     previous, delta, applied.state().getTimeMillis()));
+        } else if (leaderTerm == 0 && applied.metadata().getVersion() != previous.getVersion()) {
+            rebalanceLoop.execute(() -> plannerWarmup.warmUpIfGrown(state.state()));
         }
     }
 
@@ -323,9 +361,11 @@ public final class ControllerCore {
             publisher.setLeaderTerm(term);
             if (term > 0) {
                 failureDetector.beginLeadership(state.metadata());
+                rebalanceLoop.execute(() -> rebalanceScheduler.beginLeadership(ports.getWallClockMillis()));
             }
         }
         proposeStateChanges();
+        scheduleTick();
     }
 
     private void proposeStateChanges() {
@@ -337,7 +377,7 @@ public final class ControllerCore {
             UUID clusterUuid =
                     new UUID(ports.getRandom().nextLong(), ports.getRandom().nextLong());
             commands.add(new Command.InitializeCluster(clusterUuid.toString()));
-        } else if (commandQueue.isPlanDue()) {
+        } else if (commandQueue.computePlanDelayMillis() <= 0) {
             commands.add(new Command.Tick());
         }
         if (!commands.isEmpty()) {

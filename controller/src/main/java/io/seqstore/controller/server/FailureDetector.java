@@ -9,13 +9,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives node states from heartbeats and closed connections. Time is counted in ticks of the controller's own thread,
- * so a controller that is paused or starved of CPU does not blame the nodes. Deterministic and not thread-safe.
+ * Derives node states from heartbeats and closed connections. Time advances only up to the next check, so a controller that
+ * is paused or starved of CPU takes that for no node's silence. Thread-safe, since heartbeats are recorded on the I/O thread.
  */
 public final class FailureDetector {
+    /** The least time between two checks. The check that finds a timeout follows another one by this time. */
     public static final long TICK_MILLIS = 100;
 
     /** When most nodes are silent at once, the likelier fault is the controller's own network or machine. */
@@ -39,50 +41,70 @@ public final class FailureDetector {
 
     private final long timeoutMillis;
     private final Map<String, Observation> observations = new HashMap<>();
-    private long nowMillis;
+    private final LongSupplier monotonicMillis;
+    private long checkDueMillis;
 
-    public FailureDetector(long timeoutMillis) {
+    public FailureDetector(long timeoutMillis, LongSupplier monotonicMillis) {
         this.timeoutMillis = timeoutMillis;
+        this.monotonicMillis = monotonicMillis;
+        checkDueMillis = monotonicMillis.getAsLong();
     }
 
-    public void advanceTick() {
-        nowMillis += TICK_MILLIS;
+    /** Sets the time of the next check. If the previous one is overdue, its delay does not count as silence. */
+    public synchronized void setCheckDueMillis(long dueMillis) {
+        long nowMillis = monotonicMillis.getAsLong();
+        long delayMillis = Math.max(0, nowMillis - checkDueMillis);
+        observations.values().forEach(observation -> observation.heardAtMillis += delayMillis);
+        checkDueMillis = dueMillis;
     }
 
-    public void recordHeartbeat(String nodeName, Heartbeat heartbeat) {
+    /** Returns the time until the state of a node in {@code metadata} may need a change. */
+    public synchronized long computeCheckDelayMillis(ClusterMetadata metadata) {
+        long delayMillis = timeoutMillis;
+        for (NodeMetadata node : metadata.getNodes()) {
+            Observation observation = getObservation(node.name(), node.incarnation());
+            if (node.isReachable()) {
+                long remainingMillis = observation.heardAtMillis + timeoutMillis + 1 - getNowMillis();
+                delayMillis = Math.min(delayMillis, observation.disconnected ? 0 : remainingMillis);
+            }
+        }
+        return Math.max(TICK_MILLIS, delayMillis - TICK_MILLIS);
+    }
+
+    public synchronized void recordHeartbeat(String nodeName, Heartbeat heartbeat) {
         Observation observation = getObservation(nodeName, heartbeat.incarnation());
         if (observation.incarnation == heartbeat.incarnation()) {
-            observation.heardAtMillis = nowMillis;
+            observation.heardAtMillis = getNowMillis();
             observation.disconnected = false;
             observation.heartbeat = heartbeat;
         } else if (heartbeat.incarnation() == 0 && observation.heartbeat == null) {
             // The node has not yet learned the result of its registration.
-            observation.heardAtMillis = nowMillis;
+            observation.heardAtMillis = getNowMillis();
         }
     }
 
-    public void recordDisconnection(NodeMetadata node) {
+    public synchronized void recordDisconnection(NodeMetadata node) {
         Observation observation = getObservation(node.name(), node.incarnation());
         observation.disconnected |= observation.incarnation == node.incarnation();
     }
 
     /** Silence that a new leader observed while it was itself cut off says nothing about the nodes. */
-    public void beginLeadership(ClusterMetadata metadata) {
+    public synchronized void beginLeadership(ClusterMetadata metadata) {
         boolean wasCutOff = isMajoritySilent(metadata);
         for (Observation observation : observations.values()) {
             observation.submittedLogPosition = 0;
-            observation.heardAtMillis = wasCutOff ? nowMillis : observation.heardAtMillis;
+            observation.heardAtMillis = wasCutOff ? getNowMillis() : observation.heardAtMillis;
             observation.heartbeat = wasCutOff ? null : observation.heartbeat;
         }
     }
 
     /** Returns the commands that bring the node states in {@code metadata} in line with the observations. */
-    public List<Command> computeStateChanges(ClusterMetadata metadata) {
+    public synchronized List<Command> computeStateChanges(ClusterMetadata metadata) {
         long absenceTimeoutMillis = timeoutMillis * (isMajoritySilent(metadata) ? MAJORITY_SILENCE_FACTOR : 1);
         List<Command> commands = new ArrayList<>();
         for (NodeMetadata node : metadata.getNodes()) {
             Observation observation = getObservation(node.name(), node.incarnation());
-            long silenceMillis = nowMillis - observation.heardAtMillis;
+            long silenceMillis = getNowMillis() - observation.heardAtMillis;
             NodeState state = node.state();
             if (observation.disconnected || silenceMillis > absenceTimeoutMillis) {
                 state = NodeState.ABSENT;
@@ -97,15 +119,15 @@ public final class FailureDetector {
     }
 
     /** Forgets the nodes that are not in {@code metadata} and no longer send heartbeats. */
-    public void removeDepartedNodes(ClusterMetadata metadata) {
+    public synchronized void removeDepartedNodes(ClusterMetadata metadata) {
         observations
                 .entrySet()
                 .removeIf(entry -> metadata.findNode(entry.getKey()) == null
-                        && nowMillis - entry.getValue().heardAtMillis > timeoutMillis);
+                        && getNowMillis() - entry.getValue().heardAtMillis > timeoutMillis);
     }
 
     /** Returns a command for each log position that has advanced since the last call. */
-    public List<Command> collectLogPositions() {
+    public synchronized List<Command> collectLogPositions() {
         List<Command> commands = new ArrayList<>();
         observations.forEach((nodeName, observation) -> {
             if (observation.heartbeat != null
@@ -119,12 +141,16 @@ public final class FailureDetector {
         return commands;
     }
 
+    private long getNowMillis() {
+        return Math.min(monotonicMillis.getAsLong(), checkDueMillis);
+    }
+
     private boolean isMajoritySilent(ClusterMetadata metadata) {
         int silentSurplus = 0;
         for (NodeMetadata node : metadata.getNodes()) {
             Observation observation = getObservation(node.name(), node.incarnation());
             if (node.isReachable() && !observation.disconnected) {
-                silentSurplus += nowMillis - observation.heardAtMillis > timeoutMillis / 2 ? 1 : -1;
+                silentSurplus += getNowMillis() - observation.heardAtMillis > timeoutMillis / 2 ? 1 : -1;
             }
         }
         return silentSurplus > 0;
@@ -134,7 +160,7 @@ public final class FailureDetector {
     private Observation getObservation(String nodeName, long incarnation) {
         Observation observation = observations.get(nodeName);
         if (observation == null || observation.incarnation < incarnation) {
-            observation = new Observation(incarnation, nowMillis);
+            observation = new Observation(incarnation, getNowMillis());
             observations.put(nodeName, observation);
         }
         return observation;

@@ -47,7 +47,7 @@ public final class RebalanceScheduler {
     }
 
     /** A follower sees no usage reports, so those of an earlier term expire, and the rebalance delay starts again. */
-    public void recordFollowerRole(long nowMillis) {
+    public void beginLeadership(long nowMillis) {
         leaderSinceMillis = nowMillis;
         usageByNode.clear();
         impairedLinks.clearReports();

@@ -19,7 +19,9 @@ public final class ControllerState {
     public static final ControllerState EMPTY =
             new ControllerState(0, 0, ClusterMetadata.EMPTY, TreePMap.empty(), 0, VersionHistory.EMPTY);
 
+    /** Each planned change increments it. */
     private final long sequence;
+
     private final long timeMillis;
     private final ClusterMetadata metadata;
     private final TreePMap<EntryKey, StateRecord> records;
@@ -49,11 +51,6 @@ public final class ControllerState {
             VersionHistory history) {
         return EMPTY.updateRecords(sequence, timeMillis, metadata, records, List.of())
                 .withHistory(history);
-    }
-
-    /** Returns a number that each planned change increments. */
-    public long getSequence() {
-        return sequence;
     }
 
     /** Returns the leader's clock at the last change. */

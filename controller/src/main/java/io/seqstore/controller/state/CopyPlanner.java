@@ -50,17 +50,18 @@ final class CopyPlanner {
                 .withAssignedCopies(filterCopies(shard, copy -> !copy.nodeName().equals(nodeName)));
     }
 
-    /** Ends each relocation that is complete or has lost a side. The target then is an ordinary copy. */
+    /** Ends each relocation whose target is search-ready, or that has lost a side. The target then is an ordinary copy. */
     private ShardMetadata updateRelocations(ShardMetadata shard) {
         ShardMetadata updated = shard;
         for (AssignedCopy target : filterCopies(shard, copy -> copy.replacedCopyId() != 0)) {
             List<AssignedCopy> sources =
                     filterCopies(shard, copy -> copy.copyId() == target.replacedCopyId() && isStarted(shard, copy));
-            if (!sources.isEmpty() && isStarted(shard, target)) {
+            boolean complete = editor.getMetadata().isCopySearchReady(shard, target.nodeName());
+            if (!sources.isEmpty() && complete) {
                 updated = updated.withAssignedCopy(sources.getFirst().withRetiring(true));
             }
             if (sources.isEmpty()
-                    || isStarted(shard, target)
+                    || complete
                     || getNode(target).linksImpaired()
                     || !getNode(target).isLive()) {
                 updated = updated.withAssignedCopy(target.withReplacedCopyId(0));
@@ -72,8 +73,8 @@ final class CopyPlanner {
     private ShardMetadata retireSurplusCopies(
             ShardMetadata shard, IndexSettings settings, PendingShard pending, long nowMillis) {
         int copyCount = settings.getCopyCount();
-        List<AssignedCopy> retained =
-                new ArrayList<>(filterCopies(shard, copy -> !copy.retiring() && isStarted(shard, copy)));
+        List<AssignedCopy> retained = new ArrayList<>(
+                filterCopies(shard, copy -> !copy.retiring() && copy.replacedCopyId() == 0 && isStarted(shard, copy)));
         while (retained.size() > copyCount) {
             retained.remove(selectSurplusCopy(shard, retained));
         }
@@ -112,6 +113,7 @@ final class CopyPlanner {
                         .thenComparing(AssignedCopy::extra)
                         .thenComparingInt(copy ->
                                 Collections.frequency(racks, getNode(copy).rack()))
+                        .thenComparing(AssignedCopy::indexBehind)
                         .thenComparing(copy -> !copy.nodeName().equals(shard.primaryNode()))
                         .thenComparingInt(copy -> editor.getPlacement()
                                 .getShardIds(copy.nodeName())
@@ -181,7 +183,9 @@ final class CopyPlanner {
             AssignedCopy updated = shard.findCandidate(copy.nodeName()) != null
                     ? copy.withSyncState(sinceMillis, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
                     : copy.withFailed(false).withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites());
-            copies.add(updated.withExtra(copy.extra() && hasSurplus));
+            boolean catchingUp = shard.primaryTerm() > 0
+                    && !shard.isInSync(copy.nodeName(), getNode(copy).incarnation());
+            copies.add(updated.withExtra(copy.extra() && hasSurplus).withIndexBehind(copy.indexBehind() || catchingUp));
         }
         return shard.withAssignedCopies(copies);
     }

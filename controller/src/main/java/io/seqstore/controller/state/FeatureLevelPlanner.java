@@ -2,9 +2,7 @@ package io.seqstore.controller.state;
 
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
-import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeDescriptor;
-import java.util.List;
 
 /** Orders registrations and changes of the feature level, so that every registered node supports the cluster's level. */
 final class FeatureLevelPlanner {
@@ -22,17 +20,7 @@ final class FeatureLevelPlanner {
         ClusterMetadata metadata = editor.getMetadata();
         FeatureLevels.requireFinalizable(metadata, level);
         if (level > FeatureLevels.getClusterLevel(metadata)) {
-            editor.applyEdit(new MetadataDelta(
-                    metadata.getVersion(),
-                    editor.getNextVersion(),
-                    metadata.getClusterUuid(),
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    List.of(FeatureLevels.createEntry(level, editor.getNextVersion())),
-                    List.of()));
+            editor.putEntry(FeatureLevels.createEntry(level, editor.getNextVersion()));
         }
     }
 }

@@ -102,17 +102,21 @@ final class MetadataEditor {
         for (IdSequence sequence : IdSequence.values()) {
             allocateIds(sequence, Command.AcceptMetadataLoss.SKIPPED_COUNT);
         }
-        long version = getNextVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT;
+        putEntry(new MetadataEntry(key, getNextVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT, "{}"));
+    }
+
+    /** The metadata takes the version of {@code entry}. */
+    void putEntry(MetadataEntry entry) {
         applyEdit(new MetadataDelta(
                 working.getVersion(),
-                version,
+                entry.version(),
                 working.getClusterUuid(),
                 List.of(),
                 List.of(),
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(new MetadataEntry(key, version, "{}")),
+                List.of(entry),
                 List.of()));
     }
 

@@ -47,6 +47,7 @@ final class SimulatedGroup {
         MemoryDisk disk = new MemoryDisk();
         MemoryRuntimeRecord runtimeRecord = new MemoryRuntimeRecord();
         long fsyncMillis;
+        long snapshotMillis;
         Member member;
 
         Machine(String name) {
@@ -257,6 +258,7 @@ final class SimulatedGroup {
         long leaderTerm;
         long appliedIndex;
         long busyUntilMillis;
+        long taskCount;
         boolean diverging;
         RuntimeException failure;
 
@@ -265,6 +267,7 @@ final class SimulatedGroup {
         private final Queue<Runnable> tasks = new ArrayDeque<>();
         private final Set<Long> appliedIds = new HashSet<>();
         private long checksum;
+        private boolean runningTask;
 
         Member(Machine machine) {
             this.machine = machine;
@@ -273,7 +276,7 @@ final class SimulatedGroup {
             directory = new RaftDirectory(machine.disk, DATA_DIRECTORY, machine.runtimeRecord, _ -> "");
             raft = new MicroRaftMember(
                     new RaftSettings(machine.address, configuredVoters, Duration.ofMillis(-1), snapshotInterval),
-                    new RaftPorts(this, this, directory, random, () -> nowMillis + getBusyMillis()),
+                    new RaftPorts(this, this, directory, random, () -> nowMillis + (runningTask ? getBusyMillis() : 0)),
                     this);
         }
 
@@ -294,6 +297,15 @@ final class SimulatedGroup {
         @Override
         public void schedule(long delayMillis, Runnable task) {
             scheduleEvent(getBusyMillis() + delayMillis, () -> execute(task));
+        }
+
+        @Override
+        public EventLoop getIoLoop() {
+            return (delayMillis, task) -> scheduleEvent(delayMillis, () -> {
+                if (machine.member == this) {
+                    task.run();
+                }
+            });
         }
 
         @Override
@@ -343,6 +355,7 @@ final class SimulatedGroup {
 
         @Override
         public byte[] takeSnapshot() {
+            busyUntilMillis = Math.max(nowMillis, busyUntilMillis) + machine.snapshotMillis;
             // Some snapshots have several chunks.
             int length = appliedIndex % 31 == 0 ? MicroRaftCodec.CHUNK_BYTES + 1 : Long.BYTES;
             return Arrays.copyOf(new WireWriter().writeLong(checksum).toByteArray(), length);
@@ -388,7 +401,10 @@ final class SimulatedGroup {
             if (machine.member == this && getBusyMillis() > 0) {
                 scheduleEvent(getBusyMillis(), this::runNextTask);
             } else if (machine.member == this) {
+                taskCount++;
+                runningTask = true;
                 tasks.remove().run();
+                runningTask = false;
             }
         }
 

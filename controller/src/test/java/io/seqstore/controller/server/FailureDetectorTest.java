@@ -16,7 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
-    private final FailureDetector detector = new FailureDetector(1_500);
+    private long nowMillis;
+    private final FailureDetector detector = new FailureDetector(1_500, () -> nowMillis);
     private final Planner planner = new Planner(PlacementRule.DEFAULT);
     private ControllerState state = ControllerState.EMPTY;
 
@@ -35,6 +36,21 @@ class FailureDetectorTest {
         assertThat(advanceTime(1_500, "a", "b")).isEmpty();
         assertThat(advanceTime(100, "a", "b")).containsExactly("c");
         assertThat(advanceTime(100, "a", "b", "c")).isEmpty();
+    }
+
+    @Test
+    void pauseOfTheControllerIsNoSilence() {
+        detector.setCheckDueMillis(nowMillis + detector.computeCheckDelayMillis(state.getMetadata()) - 100);
+        nowMillis += 60_000;
+        assertThat(detector.computeStateChanges(state.getMetadata())).isEmpty();
+        assertThat(advanceTime(200, "a", "b")).isEmpty();
+        assertThat(advanceTime(100, "a", "b")).containsExactly("c");
+    }
+
+    @Test
+    void checkIsDueJustBeforeTheFirstTimeout() {
+        advanceTime(600, "a", "b");
+        assertThat(detector.computeCheckDelayMillis(state.getMetadata())).isBetween(800L, 900L);
     }
 
     @Test
@@ -67,7 +83,8 @@ class FailureDetectorTest {
     /** Sends heartbeats from {@code senders} at every tick, and returns the absent nodes. */
     private List<String> advanceTime(long millis, String... senders) {
         for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += FailureDetector.TICK_MILLIS) {
-            detector.advanceTick();
+            detector.setCheckDueMillis(nowMillis + FailureDetector.TICK_MILLIS);
+            nowMillis += FailureDetector.TICK_MILLIS;
             for (String name : senders) {
                 detector.recordHeartbeat(
                         name,

@@ -8,10 +8,13 @@ import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.AllocationExplainer;
+import io.seqstore.controller.allocation.Move;
 import io.seqstore.controller.allocation.PlacementIndex;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.protocol.NodeUsage;
@@ -26,6 +29,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AllocationTest {
     @Test
@@ -69,8 +74,8 @@ class AllocationTest {
                 .map(name -> cluster.createRegistration(name, "rack-3", "disk", 0))
                 .toList());
         cluster.settleShards();
-        assertThat(cluster.getEntryCount()).isEqualTo(3);
-        cluster.reportCost("removal, registration and admission");
+        assertThat(cluster.getEntryCount()).isEqualTo(4);
+        cluster.reportCost("removal, registration, admission and search-readiness");
         assertGreenOnDistinctRacks(cluster);
         PlacementIndex placementAfterRestart = PlacementIndex.of(cluster.getMetadata());
         assertThat(rack)
@@ -112,7 +117,7 @@ class AllocationTest {
     void ignoresUsageReportsOfAnEarlierLeaderTerm() {
         RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ofMinutes(1));
         scheduler.recordUsage("n1", new NodeUsage(0.95, false, Map.of(), Set.of()));
-        scheduler.recordFollowerRole(5_000_000);
+        scheduler.beginLeadership(5_000_000);
         assertThat(scheduler.planRound(createSmallCluster().getMetadata(), 5_001_000))
                 .isEmpty();
     }
@@ -187,6 +192,102 @@ class AllocationTest {
                 .containsExactly(shard.shardId());
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 1, 6, 1", "5, 1, 4, 2", "3, 3, 4, 2"})
+    void addedNodesGetTheirShareOfANewIndex(int oldCount, int addedCount, int shardCount, int replicaCount) {
+        ModelCluster cluster = new ModelCluster(oldCount, 1);
+        IntStream.range(0, 20).forEach(number -> cluster.createIndex("old-" + number, 6));
+        IntStream.range(0, addedCount)
+                .forEach(number ->
+                        cluster.applyCommand(cluster.createRegistration("added-" + number, "rack-0", "disk", 0)));
+        for (String name : List.of("new-1", "new-2", "new-3")) {
+            cluster.executeTransaction(new MetadataChange.CreateIndex(
+                    name, Map.of("number_of_shards", "" + shardCount, "number_of_replicas", "" + replicaCount), "{}"));
+            long indexId = cluster.getMetadata().getIndex(name).indexId();
+            IntSummaryStatistics counts =
+                    countPerNode(cluster, (shard, _) -> shard.shardId().indexId() == indexId);
+            assertThat(counts.getSum()).isEqualTo(12);
+            assertThat(counts.getMax()).isLessThanOrEqualTo(3);
+        }
+    }
+
+    @Test
+    void addedNodeGetsItsShareOfManySmallIndices() {
+        ModelCluster cluster = new ModelCluster(40, 4);
+        IntStream.range(0, 20).forEach(number -> cluster.createIndex("old-" + number, 30));
+        long lastOldId = cluster.getMetadata().getIndex("old-19").indexId();
+        cluster.applyCommand(cluster.createRegistration("added", "rack-0", "disk", 0));
+        IntStream.range(0, 41).forEach(number -> cluster.createIndex("new-" + number, 1));
+        IntSummaryStatistics counts =
+                countPerNode(cluster, (shard, _) -> shard.shardId().indexId() > lastOldId);
+        assertThat(counts.getMin()).isPositive();
+        assertThat(counts.getMax()).isLessThanOrEqualTo(5);
+    }
+
+    @Test
+    void primariesMoveOnlyToSearchReadyCopies() {
+        ModelCluster cluster = createSmallCluster();
+        cluster.indexingNodes.add("n0");
+        cluster.restartNode("n0", "disk", 0);
+        cluster.settleShards();
+        cluster.rebalanceShards(Map.of());
+        for (NodeState state : List.of(NodeState.STOPPING, NodeState.ABSENT)) {
+            cluster.setNodeState(state, List.of("n1"));
+            cluster.settleShards();
+            assertThat(cluster.getMetadata().getShards()).noneMatch(shard -> "n0".equals(shard.primaryNode()));
+        }
+    }
+
+    @Test
+    void drainedCopyRetiresOnceItsReplacementIsSearchReady() {
+        ModelCluster cluster = new ModelCluster(3, 3);
+        cluster.createIndex("logs", 2);
+        cluster.settleShards();
+        cluster.indexingNodes.add("added");
+        cluster.applyCommands(
+                List.of(cluster.createRegistration("added", "rack-0", "disk", 0), new Command.SetDraining("n0", true)));
+        cluster.rebalanceShards(Map.of());
+        assertThat(cluster.getMetadata().getShards())
+                .allMatch(shard -> shard.inSyncCopies().size() == 4 && !"added".equals(shard.primaryNode()));
+        cluster.indexingNodes.clear();
+        cluster.settleShards();
+        assertThat(PlacementIndex.of(cluster.getMetadata()).getShardIds("n0")).isEmpty();
+        assertGreenOnDistinctRacks(cluster);
+    }
+
+    @Test
+    void lastSearchReadyCopyIsNotSafeToStop() {
+        ModelCluster cluster = new ModelCluster(3, 3);
+        cluster.createIndex("logs", 1);
+        cluster.settleShards();
+        for (String name : List.of("n0", "n1")) {
+            assertThat(findStopObstacle(cluster, "n2")).isNull();
+            cluster.indexingNodes.add(name);
+            cluster.restartNode(name, "disk", 0);
+            cluster.settleShards();
+        }
+        assertThat(findStopObstacle(cluster, "n2")).isEqualTo("shard [logs][0] would have no search-ready copy");
+        assertThat(findStopObstacle(cluster, "n0")).isNull();
+        cluster.indexingNodes.remove("n1");
+        cluster.settleShards();
+        assertThat(findStopObstacle(cluster, "n2")).isNull();
+    }
+
+    @Test
+    void returningRackTakesItsPrimariesBackGradually() {
+        ModelCluster cluster = new ModelCluster(40, 10);
+        IntStream.range(0, 15).forEach(number -> cluster.createIndex("logs-" + number, 40));
+        cluster.settleShards();
+        List<String> rack = List.of("n0", "n10", "n20", "n30");
+        rack.forEach(name -> cluster.restartNode(name, "disk", 0));
+        cluster.settleShards();
+        assertThat(Rebalancer.planMoves(cluster.getMetadata(), Map.of(), _ -> true))
+                .extracting(Move::targetNode)
+                .containsOnlyOnceElementsOf(rack);
+        cluster.rebalanceShards(Map.of());
+        assertThat(countPrimaries(cluster).getMin()).isGreaterThanOrEqualTo(11);
+    }
+
     @Test
     void fillsAddedNodes() {
         ModelCluster cluster = createSmallCluster();
@@ -236,6 +337,12 @@ class AllocationTest {
         cluster.applyCommand(cluster.createRegistration("added", "rack-2", "disk", 0));
         cluster.rebalanceShards(Map.of());
         assertGreenOnDistinctRacks(cluster);
+    }
+
+    private static String findStopObstacle(ModelCluster cluster, String nodeName) {
+        ClusterMetadata metadata = cluster.getMetadata();
+        return AllocationExplainer.findStopObstacle(
+                metadata, metadata.getShards().iterator().next(), Set.of(nodeName));
     }
 
     private static ModelCluster createSmallCluster() {

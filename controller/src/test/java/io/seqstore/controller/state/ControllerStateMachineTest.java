@@ -290,8 +290,8 @@ class ControllerStateMachineTest {
                         "0",
                         "min_in_sync_copies",
                         "4",
-                        "default_pipeline",
-                        "geoip",
+                        "blocks.write",
+                        "true",
                         "refresh_interval",
                         "soon")
                 .forEach((key, value) -> assertThatThrownBy(() -> cluster.executeTransaction(

@@ -11,6 +11,7 @@ import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.storage.NodeStorage;
+import io.seqstore.storage.StoredCopy;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -86,7 +87,7 @@ final class CopyMaintenance {
         return copies.passReadBarrier(shardId)
                 .orTimeout(BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(outOfSync -> Operation.NO_SEQ_NO)
-                .thenRunAsync(() -> copies.getCopy(shardId).store().flush(), executor)
+                .thenRunAsync(() -> flushStore(shardId, action), executor)
                 .thenCompose(ignored -> searchIndices.flushIndex(shardId))
                 .thenCompose(ignored ->
                         action == Action.FORCE_MERGE ? mergeCopy(shardId) : CompletableFuture.completedFuture(null))
@@ -100,6 +101,14 @@ final class CopyMaintenance {
                     }
                     return failure == null;
                 });
+    }
+
+    private void flushStore(ShardId shardId, Action action) {
+        StoredCopy store = copies.getCopy(shardId).store();
+        store.flush();
+        if (action == Action.FLUSH) {
+            store.expectNoWrites();
+        }
     }
 
     /** The log files, also the recycled ones, still hold the versions that compaction dropped. */
@@ -118,7 +127,7 @@ final class CopyMaintenance {
                 .thenRunAsync(
                         () -> {
                             try {
-                                copies.getCopy(shardId).store().compact();
+                                copies.getCopy(shardId).store().compactAndSeal();
                             } catch (IOException e) {
                                 throw new UncheckedIOException(e);
                             }

@@ -16,7 +16,7 @@ record HistoryDigest(long operationCount, String digest) {
     static HistoryDigest computeDigest(History history, long compactedSeqNo, long checkpoint) {
         Roaring64NavigableMap obsoleteSeqNos = new Roaring64NavigableMap();
         HistoryScanner.scanOperations(history, 0, compactedSeqNo, (batch, index) -> {
-            Compaction.findDroppable(batch, index, obsoleteSeqNos::addLong);
+            Compaction.findDroppable(batch.getOperation(index), obsoleteSeqNos::addLong);
             return true;
         });
         HashStream128 hash = Hashing.xxh3_128().hashStream();

@@ -7,10 +7,10 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.seqstore.node.shard.NodePressure;
 import io.seqstore.node.shard.ShardRuntime;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.RecoveryStatus;
+import io.seqstore.storage.SealingStatistics;
 import io.seqstore.storage.StorageStatistics;
 import java.util.List;
 import java.util.Locale;
@@ -39,6 +39,14 @@ public final class NodeMetrics implements MultiCollector {
                 .withoutExemplars()
                 .register(registry);
         shards.setSyncListener(durationNanos -> syncDuration.observe(durationNanos / 1e9));
+        Histogram creditWait = Histogram.builder()
+                .name("seqstore_write_credit_wait_seconds")
+                .help("Time for which flow control held back a shard request, among those that it held back")
+                .classicOnly()
+                .classicExponentialUpperBounds(0.004, 4, 6)
+                .withoutExemplars()
+                .register(registry);
+        shards.setCreditWaitListener(waitMillis -> creditWait.observe(waitMillis / 1e3));
     }
 
     @Override
@@ -47,8 +55,8 @@ public final class NodeMetrics implements MultiCollector {
                 .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
         List<CopyStatus> statuses = copies.stream().map(CopyStatistics::status).toList();
+        SealingStatistics sealing = shards.getStorage().getSealingStatistics();
         StorageStatistics storage = shards.getStorage().getStatistics();
-        NodePressure pressure = shards.getPressureMonitor().getLocalPressure();
         return MetricSnapshots.of(
                 createGauge("copies", "Shard copies on this node", copies.size()),
                 createGauge(
@@ -91,17 +99,25 @@ public final class NodeMetrics implements MultiCollector {
                         sumValues(copies, copy -> copy.searchIndex().backlogOperationCount())),
                 createGauge(
                         "indexing_backlog_percent",
-                        "Indexing backlog relative to its limit; writes are delayed above 50",
-                        pressure.backlogPercent()),
+                        "Indexing backlog relative to its limit; writes are paced above 50",
+                        shards.getBacklogPercent()),
                 createGauge(
                         "disk_flood_stage",
                         "1 while the disk is so full that its copies take no writes",
-                        pressure.floodStageReason() == null ? 0 : 1),
+                        shards.getFullDisks().getLocalReason() == null ? 0 : 1),
                 createGauge(
                         "detached_copies",
                         "Copies whose files are kept in path.data/detached",
                         storage.detachedCopyCount()),
                 createGauge("detached_bytes", "Size of the files in path.data/detached", storage.detachedBytes()),
+                createGauge(
+                        "sealing_pending_copies",
+                        "Copies with rows that are about to be sealed",
+                        sealing.pendingCopyCount()),
+                createGauge(
+                        "sealing_failed_ranges",
+                        "Ranges that failed their verification and stay rows",
+                        sealing.failedRangeCount()),
                 createGauge("wal_bytes", "Size of the write-ahead log", storage.walBytes()),
                 createRecoveryGauge(statuses));
     }

@@ -3,12 +3,14 @@ package io.seqstore.node.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.JsonFields;
 import java.util.List;
@@ -16,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,16 @@ public record IndexDefinition(
         return definition;
     }
 
+    /** Parses the {@code template} of a composable or component template, which may also have a {@code lifecycle}. */
+    static IndexDefinition parseTemplate(@Nullable JsonNode body) {
+        if (!(body instanceof ObjectNode template) || !template.hasNonNull("lifecycle")) {
+            return parse("template", body);
+        }
+        return parse("template", template.deepCopy().without("lifecycle"))
+                .withOverrides(new IndexDefinition(
+                        DataStreamLifecycle.parseSettings(template.get("lifecycle")), List.of(), Map.of()));
+    }
+
     public static IndexDefinition readFrom(JsonFields fields) {
         Map<String, String> settings = new TreeMap<>();
         readSettings(getObject(fields, "settings"))
@@ -64,7 +75,7 @@ public record IndexDefinition(
         Map<String, Optional<String>> values = new TreeMap<>();
         flattenSettings(settings).forEach((key, value) -> values.put(IndexSettings.normalizeKey(key), value));
         for (String key : values.keySet()) {
-            if (INTERNAL_KEYS.contains(key)) {
+            if (INTERNAL_KEYS.contains(key) || DataStreamLifecycle.SETTING_KEYS.contains(key)) {
                 throw StoreException.ofIllegalArgument("setting [" + key + "] is internal and cannot be changed");
             }
             if (Wildcards.isPattern(key)) {
@@ -76,17 +87,21 @@ public record IndexDefinition(
 
     public static Map<String, Optional<String>> flattenSettings(JsonNode settings) {
         Map<String, Optional<String>> values = new TreeMap<>();
-        settings.forEachEntry((key, value) -> {
-            if (value.isObject()) {
-                flattenSettings(value).forEach((suffix, text) -> values.put(key + "." + suffix, text));
-            } else {
-                String text = JsonFields.toElements(value).stream()
-                        .map(JsonNode::asText)
-                        .collect(Collectors.joining(","));
-                values.put(key, value.isNull() ? Optional.empty() : Optional.of(text));
-            }
-        });
+        settings.forEachEntry((key, value) -> addSetting(values, key, value));
         return values;
+    }
+
+    private static void addSetting(Map<String, Optional<String>> values, String key, JsonNode value) {
+        if (value.isObject()) {
+            value.forEachEntry((suffix, member) -> addSetting(values, key + "." + suffix, member));
+            return;
+        }
+        List<String> elements =
+                JsonFields.toElements(value).stream().map(JsonNode::asText).toList();
+        String text = value.isArray() && IndexSettings.normalizeKey(key).startsWith(AnalysisSettings.PREFIX)
+                ? AnalysisSettings.formatList(elements)
+                : String.join(",", elements);
+        values.put(key, value.isNull() ? Optional.empty() : Optional.of(text));
     }
 
     /** Returns the object under {@code key}, or an empty object. */
@@ -116,6 +131,12 @@ public record IndexDefinition(
     void validate(ClusterMetadata metadata) {
         UnsupportedSettings.rejectIndexSettings(settings);
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
-        Mapping.compose(mappings);
+        composeMapping();
+    }
+
+    Mapping composeMapping() {
+        return Mapping.compose(mappings.stream()
+                .map(new AnalysisSettings(settings)::bindMapping)
+                .toList());
     }
 }

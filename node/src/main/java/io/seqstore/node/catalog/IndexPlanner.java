@@ -259,7 +259,7 @@ public final class IndexPlanner {
                 ReplicaExpansion.applyToNewIndex(defaults.withOverrides(definition), metadata)
                         .withSetting(LifecyclePolicy.START_DATE.key(), getLatestClockMillis())
                         .settings(),
-                Mapping.compose(definition.mappings()).toJson().toString()));
+                definition.composeMapping().toJson().toString()));
     }
 
     private void requireUnusedName(String name) {

@@ -42,6 +42,12 @@ public record LifecyclePolicy(
     public static JsonNode preparePolicy(ClusterMetadata metadata, String name, ObjectNode body) {
         JsonFields fields = new JsonFields("lifecycle", body);
         parse(fields.requireNode("policy"));
+        // Not part of parse, which also reads the policies that an earlier release stored.
+        for (JsonNode phase : body.at("/policy/phases")) {
+            if (phase.isObject()) {
+                new JsonFields("phase", phase).getParsed("min_age", Duration.ZERO, Quantities::parseRetention);
+            }
+        }
         UnsupportedSettings.rejectPolicyActions(fields.requireNode("policy"));
         fields.rejectUnreadKeys();
         JsonNode previous = ENTRIES.findValue(metadata, name);
@@ -61,6 +67,10 @@ public record LifecyclePolicy(
 
     /** Returns the policy of {@code index}; without one, a policy that does nothing. */
     static LifecyclePolicy getPolicy(ClusterMetadata metadata, IndexMetadata index) {
+        DataStreamLifecycle lifecycle = DataStreamLifecycle.findManagingLifecycle(metadata, index);
+        if (lifecycle != null) {
+            return lifecycle.toPolicy();
+        }
         String name = index.settings().getValues().getOrDefault(POLICY_NAME_KEY, "");
         JsonNode stored = ENTRIES.findValue(metadata, name);
         if (stored != null) {

@@ -2,6 +2,8 @@ package io.seqstore.node.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.StoreException;
@@ -17,12 +19,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies lifecycle policies and {@link ReplicaExpansion} periodically. The live node with the lowest name does the work; every step is a conditional
+ * Applies lifecycle policies, {@link ReplicaExpansion} and snapshot policies periodically. The live node with the lowest name does the work; every step is a conditional
  * transaction, so two nodes that both consider themselves lowest do no harm.
  */
 public final class LifecycleService implements AutoCloseable {
@@ -43,9 +46,21 @@ public final class LifecycleService implements AutoCloseable {
     private final String nodeName;
     private final Catalog catalog;
     private final RolloverService rolloverService;
+    private final Consumer<ClusterMetadata> snapshotStarter;
+    private final Counter failureCounter;
 
     /** Starts polling, unless the interval is 0 or -1. */
-    public LifecycleService(Settings settings, Catalog catalog, RolloverService rolloverService) {
+    public LifecycleService(
+            Settings settings,
+            Catalog catalog,
+            RolloverService rolloverService,
+            Consumer<ClusterMetadata> snapshotStarter,
+            PrometheusRegistry metrics) {
+        this.snapshotStarter = snapshotStarter;
+        failureCounter = Counter.builder()
+                .name("seqstore_lifecycle_failures")
+                .help("Steps of lifecycle policies that failed on this node")
+                .register(metrics);
         this.nodeName = settings.get(NodeSettings.NODE_NAME);
         this.catalog = catalog;
         this.rolloverService = rolloverService;
@@ -63,9 +78,11 @@ public final class LifecycleService implements AutoCloseable {
                 .noneMatch(node -> node.name().equals(nodeName))) {
             return;
         }
+        snapshotStarter.accept(metadata);
         for (IndexMetadata index : metadata.getIndices()) {
             if ((index.settings().getValues().containsKey(LifecyclePolicy.POLICY_NAME_KEY)
-                            || index.settings().getValues().containsKey(ReplicaExpansion.SETTING_KEY))
+                            || index.settings().getValues().containsKey(ReplicaExpansion.SETTING_KEY)
+                            || DataStreamLifecycle.findManagingLifecycle(metadata, index) != null)
                     && busyIndexIds.add(index.indexId())) {
                 stepExecutor.execute(() -> runStep(index.indexId()));
             }
@@ -81,6 +98,7 @@ public final class LifecycleService implements AutoCloseable {
                 applyPolicy(metadata, index);
             }
         } catch (RuntimeException failure) {
+            failureCounter.inc();
             LOGGER.warn(
                     "lifecycle step for index [{}] failed and will be retried: {}",
                     requireNonNull(index).name(),

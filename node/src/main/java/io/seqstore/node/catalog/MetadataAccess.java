@@ -159,7 +159,7 @@ public final class MetadataAccess {
      * Returns the wall clocks of some nodes. An age starts at the latest and ends at the earliest, so that one wrong clock
      * expires no data. Blocks.
      */
-    LongSummaryStatistics sampleClocksMillis() {
+    public LongSummaryStatistics sampleClocksMillis() {
         LongSummaryStatistics clocks = samplePeers(PEER_TIMEOUT).join().stream()
                 .mapToLong(PeerState::wallClockMillis)
                 .summaryStatistics();

@@ -144,6 +144,11 @@ public final class RolloverService {
         IndexGroup group = requireWriteIndex(planner, groupName, source);
         if (group.isDataStream()) {
             planner.appendBackingIndex(groupName, successorName);
+            ClusterMetadata metadata = planner.getMetadata();
+            planner.addChange(DataStreamLifecycle.createChange(
+                    metadata.getIndex(successorName),
+                    metadata.getIndex(source.indexId()).settings().getValues()));
+            planner.addChange(DataStreamLifecycle.createChange(source, Map.of()));
         } else {
             planner.rollOverAlias(groupName, successorName);
         }

@@ -12,6 +12,7 @@ import io.seqstore.search.query.JsonFields;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Composable, component and legacy index templates. Each is stored as its request body. */
 public final class Templates {
@@ -40,8 +41,7 @@ public final class Templates {
         if (!composable.isEmpty()) {
             JsonNode template = composable.getLast().getValue();
             Target target = template.hasNonNull("data_stream") ? Target.DATA_STREAM : Target.INDEX;
-            return new Match(
-                    composable.getLast().getKey(), target, composeTemplate(template, COMPONENTS.getValues(metadata)));
+            return new Match(composable.getLast().getKey(), target, composeTemplate(template, getComponents(metadata)));
         }
         List<Map.Entry<String, JsonNode>> legacy = listMatches(LEGACY.getValues(metadata), name, "order");
         if (legacy.isEmpty() && Wildcards.matches(BUILT_IN_PATTERN, name)) {
@@ -71,7 +71,7 @@ public final class Templates {
         fields.getChoice("allow_auto_create", "true");
         fields.ignoreKeys("template", "ignore_missing_component_templates", "version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
-        composeTemplate(body, COMPONENTS.getValues(metadata)).validate(metadata);
+        validateComposition(metadata, body, getComponents(metadata));
         COMPOSABLE.getValues(metadata).forEach((otherName, other) -> {
             if (!otherName.equals(name)
                     && other.path("priority").asLong() == priority
@@ -88,14 +88,13 @@ public final class Templates {
     /** Validates a component template, alone and in the templates that use it, and returns the JSON to store. */
     public static JsonNode prepareComponent(ClusterMetadata metadata, String name, ObjectNode body) {
         JsonFields fields = new JsonFields("component_template", body);
-        IndexDefinition.parse("template", fields.requireNode("template")).validate(metadata);
+        IndexDefinition.parseTemplate(fields.requireNode("template")).validate(metadata);
         fields.ignoreKeys("version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
-        Map<String, JsonNode> components = COMPONENTS.getValues(metadata);
+        Map<String, JsonNode> components = getComponents(metadata);
         components.put(name, body);
         for (String user : listComponentUsers(metadata, name)) {
-            composeTemplate(requireNonNull(COMPOSABLE.findValue(metadata, user)), components)
-                    .validate(metadata);
+            validateComposition(metadata, requireNonNull(COMPOSABLE.findValue(metadata, user)), components);
         }
         return body;
     }
@@ -127,12 +126,28 @@ public final class Templates {
                 .toList();
     }
 
+    /** Returns a new map of the built-in and stored component templates. A stored one replaces a built-in one. */
+    public static Map<String, JsonNode> getComponents(ClusterMetadata metadata) {
+        Map<String, JsonNode> components = new TreeMap<>(BuiltInComponents.TEMPLATES);
+        components.putAll(COMPONENTS.getValues(metadata));
+        return components;
+    }
+
+    private static void validateComposition(
+            ClusterMetadata metadata, JsonNode template, Map<String, JsonNode> components) {
+        IndexDefinition definition = composeTemplate(template, components);
+        definition.validate(metadata);
+        if (!template.hasNonNull("data_stream") && DataStreamLifecycle.readFrom(definition.settings()) != null) {
+            throw StoreException.ofIllegalArgument("[lifecycle] requires an index template with [data_stream]");
+        }
+    }
+
     private static IndexDefinition composeTemplate(JsonNode template, Map<String, JsonNode> components) {
         IndexDefinition definition = IndexDefinition.EMPTY;
         for (String componentName : readStrings(template, "composed_of")) {
             JsonNode component = components.get(componentName);
             if (component != null) {
-                definition = definition.withOverrides(IndexDefinition.parse("template", component.get("template")));
+                definition = definition.withOverrides(IndexDefinition.parseTemplate(component.get("template")));
             } else if (!readStrings(template, "ignore_missing_component_templates")
                     .contains(componentName)) {
                 throw new StoreException(
@@ -141,7 +156,7 @@ public final class Templates {
                         "component template [" + componentName + "] does not exist");
             }
         }
-        return definition.withOverrides(IndexDefinition.parse("template", template.get("template")));
+        return definition.withOverrides(IndexDefinition.parseTemplate(template.get("template")));
     }
 
     private static List<Map.Entry<String, JsonNode>> listMatches(

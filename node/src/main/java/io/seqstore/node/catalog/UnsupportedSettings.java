@@ -2,8 +2,12 @@ package io.seqstore.node.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.mapping.AnalysisSettings;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Refuses the Elasticsearch settings on which a user would rely for durability or placement, but which have no effect here. Only
@@ -33,6 +37,19 @@ public final class UnsupportedSettings {
                         "setting [" + key + "] must be false or a range such as 0-2 or 1-all, but is [" + value + "]");
             }
         });
+    }
+
+    /** Indexed terms depend on the analysis settings, so an update may only repeat them. */
+    public static void rejectAnalysisChanges(
+            Map<String, String> current, Map<String, String> updated, List<String> removedKeys) {
+        Stream.concat(updated.keySet().stream(), removedKeys.stream())
+                .filter(key ->
+                        key.startsWith(AnalysisSettings.PREFIX) && !Objects.equals(current.get(key), updated.get(key)))
+                .findAny()
+                .ifPresent(key -> {
+                    throw StoreException.ofIllegalArgument(
+                            "setting [" + key + "] cannot be changed on an existing index");
+                });
     }
 
     static void rejectPolicyActions(JsonNode policy) {

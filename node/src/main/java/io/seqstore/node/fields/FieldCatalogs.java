@@ -9,6 +9,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.catalog.MappingUpdates;
 import io.seqstore.node.fields.FieldEntries.IndexEntry;
+import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -62,8 +63,10 @@ public final class FieldCatalogs {
     public static List<MetadataChange> planMappingUpdate(
             ClusterMetadata metadata, IndexMetadata index, JsonNode update) {
         DynamicFields fields = getCatalog(metadata, index).getDynamicFields();
-        Mapping updated =
-                MappingUpdates.applyUpdate(getMapping(index, index.getMappingVersion()), fields.listVariants(), update);
+        Mapping updated = MappingUpdates.applyUpdate(
+                getMapping(index, index.getMappingVersion()),
+                fields.listVariants(),
+                new AnalysisSettings(index.settings().getValues()).bindMapping(update));
         List<MetadataChange> changes = new ArrayList<>();
         changes.add(new MetadataChange.PutMapping(
                 index.indexId(), index.getMappingVersion(), updated.toJson().toString()));
@@ -80,6 +83,12 @@ public final class FieldCatalogs {
     public static boolean isUpgrading(ClusterMetadata metadata, long indexId) {
         IndexEntry entry = FieldEntries.findEntry(metadata, indexId);
         return entry != null && entry.upgrading();
+    }
+
+    /** Returns the number of mapping versions that the operations of release 0.1.0 can name, while the index is upgrading. */
+    public static int getReleaseMappingCount(ClusterMetadata metadata, long indexId) {
+        IndexEntry entry = FieldEntries.findEntry(metadata, indexId);
+        return entry == null ? 0 : entry.releaseMappingCount();
     }
 
     private static DynamicFields readRestoredFields(IndexMetadata index) {

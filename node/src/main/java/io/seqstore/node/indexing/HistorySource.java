@@ -35,6 +35,11 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
         return history.readOverlappingBatches(fromSeqNo, toSeqNo, READ_BYTES);
     }
 
+    @Override
+    public void readFieldValues(String path, long[] seqNos, ValueVisitor visitor) {
+        history.readFieldValues(path, seqNos, visitor::visitValue);
+    }
+
     /** Returns whether every operation of {@code range} is readable. A replica's checkpoint trails the primary's briefly. */
     boolean waitForOperations(RangeRequest range) {
         for (int millis = 0;
@@ -96,6 +101,11 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
                     "mappingVersion=" + mappingVersion + " of index [" + index.name() + "] has not reached this node");
         }
         return FieldCatalogs.getMapping(index, (int) mappingVersion);
+    }
+
+    @Override
+    public int getReleaseMappingCount() {
+        return FieldCatalogs.getReleaseMappingCount(metadata.get(), indexId);
     }
 
     @Override

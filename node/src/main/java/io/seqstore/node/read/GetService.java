@@ -1,5 +1,7 @@
 package io.seqstore.node.read;
 
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
@@ -29,6 +31,11 @@ public final class GetService implements AutoCloseable {
 
     private final Peers peers;
     private final ShardLoops loops;
+    private final Counter hedgeCounter = Counter.builder()
+            .name("seqstore_get_hedges")
+            .help("Gets that were also sent to another copy because the first node was silent")
+            .withoutExemplars()
+            .build();
     private final ReadRouter router;
     private final LocalCopies copies;
     private final ExecutorService readExecutor;
@@ -38,7 +45,7 @@ public final class GetService implements AutoCloseable {
         readExecutor = BoundedExecutors.createExecutor("get", processorCount);
         this.peers = peers;
         this.loops = loops;
-        router = new ReadRouter(peers);
+        router = new ReadRouter(peers, hedgeCounter);
         peers.registerHandler(
                 MessageTypes.GET,
                 request -> getLocalDocument(request.readShardId(), request.readString(), Runnable::run)
@@ -67,6 +74,10 @@ public final class GetService implements AutoCloseable {
                     StoreException cause = StoreException.from(failure);
                     throw cause.getStatus() == 404 ? StoreException.ofDeletedShard(shardId) : cause;
                 });
+    }
+
+    public void registerMetrics(PrometheusRegistry registry) {
+        registry.register(hedgeCounter);
     }
 
     /** Returns whether {@code preference} forbids reading other copies than those that it names. */

@@ -5,7 +5,9 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** The {@code preference} parameter: which shards are read, and on which copies. */
 public record Preference(Set<String> shardNumbers, List<String> nodePatterns, boolean onlyListedNodes) {
     public static final Preference DEFAULT = new Preference(Set.of(), List.of(), false);
+
+    private record Candidate(String nodeName, int rank) {}
 
     public static Preference parse(@Nullable String text, String localNodeName) {
         if (text == null || !text.startsWith("_")) {
@@ -41,20 +45,32 @@ public record Preference(Set<String> shardNumbers, List<String> nodePatterns, bo
     }
 
     /**
-     * Returns the nodes to try, in order. Every coordinator computes the same order, with the primary first, so only one
-     * copy of a shard pays for frequent view renewals.
+     * Returns the nodes to try, in order. Every coordinator computes the same order, so only one copy of a shard pays for
+     * frequent view renewals: listed nodes, then search-ready copies, then those on healthy nodes, and the primary among equals.
      */
     public List<String> listCandidates(ClusterMetadata metadata, ShardMetadata shard) {
-        return shard.assignedCopies().stream()
-                .map(AssignedCopy::nodeName)
-                // A listed node decides itself whether it is in sync: this node's metadata may be older.
-                .filter(name -> onlyListedNodes ? isListed(name) : metadata.isCopyStarted(shard, name))
-                .sorted(Comparator.comparing((String name) -> !isListed(name))
-                        .thenComparing(name -> !name.equals(shard.primaryNode())))
-                .toList();
+        List<Candidate> candidates = new ArrayList<>();
+        for (AssignedCopy copy : shard.assignedCopies()) {
+            String name = copy.nodeName();
+            NodeMetadata node = metadata.findNode(name);
+            boolean isListed = isListed(name);
+            // A listed node decides itself whether it is in sync: this node's metadata may be older.
+            if (onlyListedNodes ? isListed : ClusterMetadata.isCopyStarted(shard, node)) {
+                boolean isHealthy = node != null && node.isLive() && !node.linksImpaired();
+                candidates.add(new Candidate(
+                        name,
+                        (isListed ? 0 : 8)
+                                + (copy.indexBehind() ? 4 : 0)
+                                + (isHealthy ? 0 : 2)
+                                + (name.equals(shard.primaryNode()) ? 0 : 1)));
+            }
+        }
+        candidates.sort(Comparator.comparingInt(Candidate::rank));
+        return candidates.stream().map(Candidate::nodeName).toList();
     }
 
     private boolean isListed(String nodeName) {
-        return nodePatterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, nodeName));
+        return !nodePatterns.isEmpty()
+                && nodePatterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, nodeName));
     }
 }

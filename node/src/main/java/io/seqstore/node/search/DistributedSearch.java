@@ -1,16 +1,16 @@
 package io.seqstore.node.search;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
@@ -35,8 +35,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +47,14 @@ import org.jspecify.annotations.Nullable;
 public final class DistributedSearch implements AutoCloseable {
     private static final int EAGER_FETCH_HIT_COUNT = 3;
 
+    private static final int MAX_LOGGED_BODY_LENGTH = 4000;
+
+    private final Coordinator coordinator;
     private final Peers peers;
+    private final Set<String> lateNodes;
     private final SearchRequest request;
     private final Preference preference;
+    private final Slice slice;
     private final List<ShardTarget> targets;
     private final DocumentPositions positions;
     private final long nowMillis = FaultPoints.getWallClockMillis();
@@ -60,8 +66,11 @@ public final class DistributedSearch implements AutoCloseable {
     private @Nullable Hit previousLastHit;
     private long scrollTotalHits = -1;
 
-    DistributedSearch(Peers peers, SearchRequest request) {
-        this.peers = peers;
+    /** @param lateNodes if not empty, this search is a hedge of one whose fetch phase waits for these nodes */
+    DistributedSearch(Coordinator coordinator, SearchRequest request, Set<String> lateNodes) {
+        this.coordinator = coordinator;
+        this.peers = coordinator.peers();
+        this.lateNodes = lateNodes;
         this.request = request;
         this.preference = Preference.parse(request.preference(), peers.getLocalNodeName());
         this.scrollKeepAlive = request.scrollKeepAlive();
@@ -69,7 +78,8 @@ public final class DistributedSearch implements AutoCloseable {
         if (HitOrder.parse(request.body().get("sort")).usesDocumentOrder()) {
             shards = shards.stream().sorted(DocumentPositions.SHARD_ORDER).toList();
         }
-        this.targets = ShardTarget.numberShards(shards);
+        this.slice = Slice.parse(request);
+        this.targets = slice.selectTargets(ShardTarget.numberShards(shards));
         this.positions = new DocumentPositions(shards, request.pointInTime() != null);
         if (scrollKeepAlive != null) {
             request.body().put("track_total_hits", true);
@@ -86,10 +96,33 @@ public final class DistributedSearch implements AutoCloseable {
 
     /** Returns the result, or the next page of a scroll. After a failed page, the next call repeats it. */
     public SearchResult executePage(SearchTask task) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        boolean hasSucceeded = false;
+        try {
+            SearchResult result = runPhases(task);
+            hasSucceeded = true;
+            return result;
+        } finally {
+            coordinator.statistics().recordSearch(System.nanoTime() - startNanos, hasSucceeded);
+            RequestTrace trace = task.getTrace();
+            SlowLog.QUERY.logIfSlow(request.indices(), trace.getSpanNanos("query"), () -> describeSearch(trace));
+            SlowLog.FETCH.logIfSlow(request.indices(), trace.getSpanNanos("fetch"), () -> describeSearch(trace));
+        }
+    }
+
+    private String describeSearch(RequestTrace trace) {
+        String body = request.body().toString();
+        return "shards=[" + targets.size() + "] trace=[" + trace.formatSpans() + "] source=["
+                + body.substring(0, Math.min(body.length(), MAX_LOGGED_BODY_LENGTH)) + "]";
+    }
+
+    private SearchResult runPhases(SearchTask task) throws IOException, InterruptedException {
         SearchSource source = SearchSource.parse(request.body(), nowMillis);
         validateSource(source);
         SearchResult result = new SearchResult(source, request.indices(), positions, new QueryResult(source), task);
-        Page page = new Page(source, result.queryResult, task);
+        FetchObserver fetchObserver = new FetchObserver(task);
+        FetchPhase fetchPhase = new FetchPhase(peers, task, fetchObserver);
+        Page page = new Page(source, result.queryResult, fetchPhase, task);
         SearchRequest.PointInTimeUse pointInTime = request.pointInTime();
         if (pointInTime != null) {
             long keepAliveMillis = pointInTime.keepAlive() == null
@@ -101,7 +134,7 @@ public final class DistributedSearch implements AutoCloseable {
                     .forEach((context, contextTargets) -> page.addPointInTime(
                             context.nodeName(),
                             new NodeRequest.Lender(context.contextId(), keepAliveMillis),
-                            contextTargets));
+                            slice.selectTargets(contextTargets)));
             result.pointInTimeId = pointInTime.views().encodeId();
         } else if (scrollTotalHits < 0) {
             page.addTargets(targets);
@@ -128,14 +161,19 @@ public final class DistributedSearch implements AutoCloseable {
         if (scrollTotalHits < 0 && types.hasWrongAssumption()) {
             close();
             failures.clear();
-            return executePage(task);
+            return runPhases(task);
         }
         result.sortValueWriter = new SortValueWriter(source.order(), types, positions);
         if (failures.isEmpty()) {
             result.queryResult.getFieldErrors().throwFirstError();
         }
         List<Hit> hits = result.queryResult.getHits();
-        result.renderedHits = page.fetchHits(hits, source.from());
+        try (fetchObserver) {
+            result.renderedHits = fetchPhase.fetchHits(hits.subList(Math.min(source.from(), hits.size()), hits.size()));
+            if (fetchObserver.hedgeResult != null) {
+                return fetchObserver.hedgeResult;
+            }
+        }
         result.failures = List.copyOf(failures);
         if (scrollKeepAlive != null) {
             scrollTotalHits = scrollTotalHits < 0 ? result.getTotalHits() : scrollTotalHits;
@@ -198,10 +236,83 @@ public final class DistributedSearch implements AutoCloseable {
         openContexts.clear();
     }
 
-    /** A node releases the context of a plain search when it has rendered its hits. */
-    private void recordFetchCompletion(RemoteContext context) {
-        if (scrollKeepAlive == null) {
-            openContexts.remove(context);
+    /**
+     * Only the view that found a hit can render it, so the hedge of a late fetch is the whole search, on other copies. A scroll
+     * or point in time has none.
+     */
+    private final class FetchObserver implements FetchPhase.Observer, AutoCloseable {
+        private final SearchTask task;
+        private @Nullable FutureTask<SearchResult> hedge;
+
+        @Nullable
+        SearchResult hedgeResult;
+
+        FetchObserver(SearchTask task) {
+            this.task = task;
+        }
+
+        /** A node releases the context of a plain search when it has rendered its hits. */
+        @Override
+        public void recordCompletion(RemoteContext context) {
+            if (scrollKeepAlive == null) {
+                openContexts.remove(context);
+            }
+        }
+
+        @Override
+        public StoreException describeFailure(RemoteContext context, StoreException error) {
+            boolean isCopyLost = error.getStatus() == 404 || error.getStatus() == 500 || error.getStatus() == 503;
+            return isCopyLost && scrollTotalHits < 0 ? new FetchFailedException(context.nodeName(), error) : error;
+        }
+
+        @Override
+        public boolean handleTick(List<RemoteContext> lateContexts) {
+            if (hedge != null
+                    && hedge.state() == Future.State.SUCCESS
+                    && hedge.resultNow().failures.isEmpty()) {
+                coordinator.statistics().usedHedges.inc();
+                hedgeResult = hedge.resultNow();
+            } else if ((hedge == null || hedge.isDone())
+                    && !lateContexts.isEmpty()
+                    && hasWaitedLongerThanQueryPhase()
+                    && lateContexts.stream().allMatch(this::canHedge)) {
+                startHedge(lateContexts.stream().map(RemoteContext::nodeName).collect(Collectors.toSet()));
+            }
+            return hedgeResult != null;
+        }
+
+        /** A hedge takes at least as long as the query phase did, which under overload is long. */
+        private boolean hasWaitedLongerThanQueryPhase() {
+            return task.getElapsedNanos() > 2 * task.getTrace().getSpanNanos("query");
+        }
+
+        private boolean canHedge(RemoteContext context) {
+            ClusterMetadata metadata = peers.getMetadata();
+            return scrollKeepAlive == null
+                    && request.pointInTime() == null
+                    && lateNodes.isEmpty()
+                    && openContexts.getOrDefault(context, List.of()).stream()
+                            .map(target -> metadata.findShard(target.shardId()))
+                            .map(shard -> shard == null ? List.of() : preference.listCandidates(metadata, shard))
+                            .allMatch(candidates -> candidates.size() > 1);
+        }
+
+        private void startHedge(Set<String> nodeNames) {
+            coordinator.statistics().sentHedges.inc();
+            task.getTrace().recordSpan("fetch-hedge", task.getTrace().getElapsedNanos(), String.join(" ", nodeNames));
+            hedge = new FutureTask<>(() -> {
+                try (DistributedSearch search = new DistributedSearch(coordinator, request, nodeNames)) {
+                    return search.runPhases(task);
+                }
+            });
+            Thread.startVirtualThread(hedge);
+        }
+
+        @Override
+        public void close() {
+            if (hedge != null) {
+                hedge.cancel(true);
+            }
         }
     }
 
@@ -209,21 +320,22 @@ public final class DistributedSearch implements AutoCloseable {
         private final QueryResult queryResult;
         private final SearchTask task;
         private final QueryRequest query;
-        private final Map<Integer, RemoteContext> contextsByShard = new HashMap<>();
-        private final Map<RemoteContext, WireReader> renderedHits = new HashMap<>();
+        private final FetchPhase fetchPhase;
 
-        Page(SearchSource source, QueryResult queryResult, SearchTask task) throws IOException {
+        Page(SearchSource source, QueryResult queryResult, FetchPhase fetchPhase, SearchTask task) throws IOException {
             Duration remainingTime = task.getRemainingTime();
             Duration timeout = Collections.min(
                     List.of(remainingTime, Objects.requireNonNullElse(source.timeout(), remainingTime)));
             super(
-                    peers,
+                    coordinator,
                     task,
                     SearchMessage.QUERY,
                     preference,
+                    lateNodes,
                     Objects.equals(request.allowPartialResults(), true),
                     timeout);
             this.queryResult = queryResult;
+            this.fetchPhase = fetchPhase;
             this.task = task;
             ObjectNode body = scrollTotalHits < 0
                     ? request.body()
@@ -267,61 +379,8 @@ public final class DistributedSearch implements AutoCloseable {
             if (scrollTotalHits < 0) {
                 openContexts.put(context, succeededTargets);
             }
-            succeededTargets.forEach(target -> contextsByShard.put(target.shardIndex(), context));
             queryResult.mergeFrom(reader, task);
-            if (reader.readBoolean()) {
-                renderedHits.put(context, reader);
-                recordFetchCompletion(context);
-            }
-        }
-
-        private RemoteContext getContext(Hit hit) {
-            return requireNonNull(contextsByShard.get(hit.shardIndex()));
-        }
-
-        /** Each node returns its hits in the order of the page. */
-        List<BytesRef> fetchHits(List<Hit> hits, int from) throws InterruptedException {
-            List<Hit> pageHits = hits.subList(Math.min(from, hits.size()), hits.size());
-            PendingResponses<RemoteContext> pending = new PendingResponses<>(peers, task);
-            pageHits.stream().collect(Collectors.groupingBy(this::getContext)).forEach((context, contextHits) -> {
-                if (!renderedHits.containsKey(context)) {
-                    WireWriter payload = new WireWriter()
-                            .writeLong(context.contextId())
-                            .writeVarLong(task.getRemainingTime().toMillis())
-                            .writeCollection(
-                                    contextHits,
-                                    (hit, writer) -> writer.writeVarInt(hit.shardIndex())
-                                            .writeVarInt(hit.document())
-                                            .writeInt(Float.floatToRawIntBits(hit.score())));
-                    pending.sendRequest(
-                            context.nodeName(), context, SearchMessage.FETCH, payload, task.getRemainingTime());
-                }
-            });
-            while (!pending.isEmpty()) {
-                PendingResponses.Exchange<RemoteContext> exchange = pending.pollResponse();
-                if (exchange != null) {
-                    acceptFetchResponse(exchange);
-                }
-            }
-            List<BytesRef> result = new ArrayList<>(pageHits.size());
-
-            for (Hit hit : pageHits) {
-                WireReader reader = requireNonNull(renderedHits.get(getContext(hit)));
-                int length = reader.readVarInt();
-                result.add(new BytesRef(reader.getBuffer(), reader.skipBytes(length), length));
-            }
-
-            return result;
-        }
-
-        private void acceptFetchResponse(PendingResponses.Exchange<RemoteContext> exchange) {
-            try {
-                renderedHits.put(exchange.request(), exchange.getPayload());
-                recordFetchCompletion(exchange.request());
-            } catch (StoreException error) {
-                boolean isCopyLost = error.getStatus() == 404 || error.getStatus() == 500 || error.getStatus() == 503;
-                throw isCopyLost && scrollTotalHits < 0 ? new FetchFailedException(exchange.nodeName(), error) : error;
-            }
+            fetchPhase.addContext(context, succeededTargets, reader);
         }
     }
 

@@ -5,11 +5,11 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.read.Preference;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.search.query.SearchTask;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -18,18 +18,24 @@ import java.util.concurrent.atomic.AtomicLong;
  * which decides their fields. Thread-safe.
  */
 final class FieldCollection implements ShardRunner.ShardOperation {
-    private final Peers peers;
+    private final Coordinator coordinator;
     private final AtomicLong metadataVersion = new AtomicLong();
 
-    FieldCollection(Peers peers) {
-        this.peers = peers;
+    FieldCollection(Coordinator coordinator) {
+        this.coordinator = coordinator;
     }
 
     /** Asks one copy of every shard. Blocks. */
     long findMetadataVersion(Collection<IndexMetadata> indices, SearchTask task) throws InterruptedException {
         ShardFanOut fanOut =
                 new ShardFanOut(
-                        peers, task, SearchMessage.LIST_FIELDS, Preference.DEFAULT, false, task.getRemainingTime()) {
+                        coordinator,
+                        task,
+                        SearchMessage.LIST_FIELDS,
+                        Preference.DEFAULT,
+                        Set.of(),
+                        false,
+                        task.getRemainingTime()) {
                     @Override
                     void writeRequest(String nodeName, long contextId, WireWriter writer) {}
 
@@ -54,12 +60,13 @@ final class FieldCollection implements ShardRunner.ShardOperation {
         shard.view().getFields().requireAllSettled();
         metadataVersion.accumulateAndGet(
                 FieldCatalogs.getFieldsVersion(
-                        peers.getMetadata(), shard.index().indexId()),
+                        coordinator.peers().getMetadata(), shard.index().indexId()),
                 Math::max);
     }
 
     @Override
-    public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+    public CompletableFuture<WireWriter> completeResponse(
+            WireWriter response, SearchContext context, RequestProgress progress) {
         return CompletableFuture.completedFuture(response.writeVarLong(metadataVersion.get()));
     }
 }

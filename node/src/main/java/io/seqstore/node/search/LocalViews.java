@@ -31,23 +31,25 @@ record LocalViews(Supplier<ClusterMetadata> metadata, LocalCopies copies, Indexi
     }
 
     @Override
-    public CompletableFuture<?> prepareView(ShardId shardId, long seqNo) {
-        return indexing.acquireView(shardId, seqNo).thenAccept(SearchView::close);
+    public CompletableFuture<?> prepareView(ShardId shardId, long seqNo, boolean searching) {
+        return indexing.prepareView(shardId, seqNo, searching);
     }
 
     /** Opens a prepared view without waiting. Throws status 503 if the copy or its search index was replaced since. */
     ShardView openView(ShardId shardId, long seqNo) {
         IndexMetadata index = metadata.get().findIndex(shardId.indexId());
         LocalCopy copy = copies.getCopy(shardId);
-        CompletableFuture<SearchView> view = indexing.acquireView(shardId, seqNo);
-        if (index == null || !view.isDone() || !copy.equals(copies.findCopy(shardId))) {
-            view.thenAccept(SearchView::close);
+        SearchView view = indexing.tryAcquireView(shardId, seqNo);
+        if (index == null || view == null || !copy.equals(copies.findCopy(shardId))) {
+            if (view != null) {
+                view.close();
+            }
             throw StoreException.ofUnavailableShard("the copy of shard " + shardId + " changed during the search");
         }
         // Few queries need the names. They are kept, so that all pages of a scroll see the same aliases.
         AtomicReference<List<String>> indexNames = new AtomicReference<>(List.of());
         return new ShardView(
-                view.join(),
+                view,
                 index,
                 () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(shardId.indexId()) : names),
                 copy.history());

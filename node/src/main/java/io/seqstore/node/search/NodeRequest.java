@@ -7,11 +7,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The header of a request that reads several shards of one node. The response starts with a list of {@link ShardFailure}.
+ * The header of a request that reads several shards of one node. The response starts with a {@link NodeTiming} and a
+ * list of {@link ShardFailure}.
  *
  * @param contextId random; names the node's {@link SearchContext}
  * @param reusesViews whether the context exists already, as it does after the first page of a scroll
  * @param viewTimeout how long a shard may wait for a view that is recent enough
+ * @param hedgedWait for a hedge, how long the search has waited for another node; otherwise zero
  * @param lender the point in time whose views the new context reads
  */
 record NodeRequest(
@@ -20,6 +22,7 @@ record NodeRequest(
         List<ShardTarget> targets,
         Duration timeout,
         Duration viewTimeout,
+        Duration hedgedWait,
         @Nullable Lender lender) {
     /** @param keepAliveMillis -1 keeps the previous value */
     record Lender(long contextId, long keepAliveMillis) {}
@@ -27,6 +30,14 @@ record NodeRequest(
     /** Returns whether the node holds the views already, so that no other copy can serve the request. */
     boolean readsOpenViews() {
         return reusesViews || lender != null;
+    }
+
+    boolean isHedge() {
+        return hedgedWait.isPositive();
+    }
+
+    long getFirstIndexId() {
+        return targets.getFirst().shardId().indexId();
     }
 
     static NodeRequest readFrom(WireReader reader) {
@@ -40,6 +51,7 @@ record NodeRequest(
                 reader.readList(ShardTarget::readFrom),
                 Duration.ofMillis(reader.readVarLong()),
                 Duration.ofMillis(reader.readVarLong()),
+                Duration.ofNanos(reader.readVarLong()),
                 reader.readBoolean() ? new Lender(reader.readLong(), reader.readSignedVarLong()) : null);
     }
 
@@ -53,6 +65,7 @@ record NodeRequest(
                 .writeCollection(targets, ShardTarget::writeTo)
                 .writeVarLong(timeout.toMillis())
                 .writeVarLong(viewTimeout.toMillis())
+                .writeVarLong(hedgedWait.toNanos())
                 .writeBoolean(lender != null);
         if (lender != null) {
             writer.writeLong(lender.contextId).writeSignedVarLong(lender.keepAliveMillis);

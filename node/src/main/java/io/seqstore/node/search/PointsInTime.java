@@ -21,13 +21,15 @@ import java.util.concurrent.CompletableFuture;
 public final class PointsInTime {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
+    private final Coordinator coordinator;
     private final Peers peers;
     private final SearchContexts contexts;
     private final int maxCount;
 
     /** @param maxCount of the contexts that points in time may hold on this node */
-    PointsInTime(Peers peers, ShardRunner runner, int maxCount) {
-        this.peers = peers;
+    PointsInTime(Coordinator coordinator, ShardRunner runner, int maxCount) {
+        this.coordinator = coordinator;
+        this.peers = coordinator.peers();
         this.contexts = runner.contexts();
         this.maxCount = maxCount;
         SearchMessage.OPEN_POINT_IN_TIME.registerHandler(
@@ -54,7 +56,13 @@ public final class PointsInTime {
         Set<RemoteContext> unusedContexts = new HashSet<>();
         ShardFanOut fanOut =
                 new ShardFanOut(
-                        peers, task, SearchMessage.OPEN_POINT_IN_TIME, preference, false, task.getRemainingTime()) {
+                        coordinator,
+                        task,
+                        SearchMessage.OPEN_POINT_IN_TIME,
+                        preference,
+                        Set.of(),
+                        false,
+                        task.getRemainingTime()) {
                     @Override
                     void writeRequest(String nodeName, long contextId, WireWriter writer) {
                         unusedContexts.add(new RemoteContext(nodeName, contextId));
@@ -112,7 +120,8 @@ public final class PointsInTime {
         }
 
         @Override
-        public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+        public CompletableFuture<WireWriter> completeResponse(
+                WireWriter response, SearchContext context, RequestProgress progress) {
             contexts.retainAsPointInTime(context, keepAlive, maxCount);
             return CompletableFuture.completedFuture(response);
         }

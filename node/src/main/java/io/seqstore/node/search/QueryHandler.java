@@ -34,8 +34,10 @@ final class QueryHandler {
     static final int PARSED_BYTES_PER_BODY_BYTE = 16;
 
     private final ShardRunner runner;
+    private final SearchStatistics statistics;
 
-    QueryHandler(ShardRunner runner) {
+    QueryHandler(ShardRunner runner, SearchStatistics statistics) {
+        this.statistics = statistics;
         this.runner = runner;
     }
 
@@ -50,19 +52,25 @@ final class QueryHandler {
         List<Hit> hits = payload.readList(reader -> new Hit(
                 reader.readVarInt(), reader.readVarInt(), Float.intBitsToFloat(reader.readInt()), new TypedValue[0]));
         SearchContext context = runner.contexts().acquireContext(contextId, task);
+        RequestProgress progress = runner.startProgress(context, task);
         runner.respondAndRelease(
                 message,
                 contextId,
                 context,
-                CompletableFuture.completedFuture(new WireWriter())
-                        .thenCompose(response ->
-                                fetchHits(context, requireNonNull(context.takePendingFetch()), hits, task, response)));
+                progress,
+                CompletableFuture.completedFuture(NodeTiming.createResponse())
+                        .thenCompose(response -> fetchHits(
+                                context, requireNonNull(context.takePendingFetch()), hits, task, progress, response)));
     }
 
     /** Renders some of the node's hits, shards in parallel, and appends them to {@code response}. */
     private CompletableFuture<WireWriter> fetchHits(
-            SearchContext context, SearchSource source, List<Hit> hits, SearchTask task, WireWriter response) {
-
+            SearchContext context,
+            SearchSource source,
+            List<Hit> hits,
+            SearchTask task,
+            RequestProgress progress,
+            WireWriter response) {
         Map<Hit, byte[]> renderedHits = Collections.synchronizedMap(new IdentityHashMap<>(hits.size()));
         Collection<List<Hit>> hitsByShard =
                 hits.stream().collect(Collectors.groupingBy(Hit::shardIndex)).values();
@@ -70,7 +78,7 @@ final class QueryHandler {
                         hitsByShard,
                         shardHits -> CompletableFuture.runAsync(
                                 () -> renderHits(source, shardHits, context, task, renderedHits::put),
-                                runner.executor()))
+                                progress.getExecutor()))
                 .thenApply(_ -> {
                     hits.forEach(hit -> response.writeByteArray(requireNonNull(renderedHits.remove(hit))));
                     task.close();
@@ -78,7 +86,7 @@ final class QueryHandler {
                 });
     }
 
-    private static void renderHits(
+    private void renderHits(
             SearchSource source,
             List<Hit> hits,
             SearchContext context,
@@ -86,6 +94,7 @@ final class QueryHandler {
             BiConsumer<Hit, byte[]> consumer) {
         ShardView shard =
                 requireNonNull(context.viewsByShardIndex.get(hits.getFirst().shardIndex()));
+        long startNanos = statistics.fetches.recordStart();
         try (QueryContext queryContext =
                 new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
             shard.view()
@@ -95,6 +104,8 @@ final class QueryHandler {
             throw e.toUnavailableCopy();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            statistics.fetches.recordEnd(startNanos);
         }
     }
 
@@ -119,11 +130,17 @@ final class QueryHandler {
         @Override
         public void processShard(int shardIndex, ShardView shard) throws IOException {
             task.checkActive();
-            phase.searchShard(shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments);
+            long startNanos = statistics.queries.recordStart();
+            try {
+                phase.searchShard(shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments);
+            } finally {
+                statistics.queries.recordEnd(startNanos);
+            }
         }
 
         @Override
-        public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+        public CompletableFuture<WireWriter> completeResponse(
+                WireWriter response, SearchContext context, RequestProgress progress) {
             QueryResult result = phase.getResult();
             result.writeTo(response);
             int hitCount = result.getHits().size();
@@ -134,7 +151,7 @@ final class QueryHandler {
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);
             response.writeBoolean(fetchesNow);
             if (fetchesNow) {
-                return fetchHits(context, source, result.getHits(), task, response);
+                return fetchHits(context, source, result.getHits(), task, progress, response);
             }
             context.setPendingFetch(task, source);
             return CompletableFuture.completedFuture(response);

@@ -49,6 +49,7 @@ final class Refresher {
     }
 
     synchronized void observeMetadata(ClusterMetadata metadata, MetadataDelta delta) {
+        removalTimes.values().removeIf(times -> times.values().stream().noneMatch(Refresher::isRecent));
         for (ShardMetadata shard : delta.changedShards()) {
             ShardMetadata previous = observedMetadata.findShard(shard.shardId());
             if (previous == null || previous.findAssignedCopy(peers.getLocalNodeName()) == null) {
@@ -68,18 +69,14 @@ final class Refresher {
         observedMetadata = metadata;
     }
 
-    synchronized void removeExpiredRemovals() {
-        removalTimes
-                .values()
-                .forEach(times ->
-                        times.values().removeIf(nanos -> System.nanoTime() - nanos > REMOVAL_MEMORY.toNanos()));
-        removalTimes.values().removeIf(Map::isEmpty);
-    }
-
     /** Returns the nodes that, as far as this node knows, can have passed a barrier that has not expired. */
     private synchronized Set<String> listBarrierHolders(ShardId shardId) {
-        Set<String> nodeNames =
-                new HashSet<>(removalTimes.getOrDefault(shardId, Map.of()).keySet());
+        Set<String> nodeNames = new HashSet<>();
+        removalTimes.getOrDefault(shardId, Map.of()).forEach((name, nanos) -> {
+            if (isRecent(nanos)) {
+                nodeNames.add(name);
+            }
+        });
         for (ClusterMetadata metadata : List.of(observedMetadata, peers.getMetadata())) {
             ShardMetadata shard = metadata.findShard(shardId);
             if (shard != null) {
@@ -142,6 +139,10 @@ final class Refresher {
         return new SearchService.RefreshCounts(
                 renewedCount,
                 startedCopies.values().stream().mapToInt(List::size).sum() - renewedCount);
+    }
+
+    private static boolean isRecent(long removalNanos) {
+        return System.nanoTime() - removalNanos <= REMOVAL_MEMORY.toNanos();
     }
 
     private static Map<String, List<ShardId>> groupByNode(Map<ShardId, ? extends Collection<String>> nodesByShard) {

@@ -7,6 +7,10 @@ import io.seqstore.node.shard.Peers;
 public record RemoteContext(String nodeName, long contextId) {
     /** If the message is lost, the context expires. */
     void sendRelease(Peers peers) {
-        SearchMessage.RELEASE_CONTEXT.sendMessage(peers, nodeName, new WireWriter(Long.BYTES).writeLong(contextId));
+        SearchMessage.RELEASE_CONTEXT.sendMessage(peers, nodeName, encodeId());
+    }
+
+    WireWriter encodeId() {
+        return new WireWriter(Long.BYTES).writeLong(contextId);
     }
 }

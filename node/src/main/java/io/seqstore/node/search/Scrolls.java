@@ -246,6 +246,10 @@ public final class Scrolls {
         return scroll != null;
     }
 
+    boolean hasScrolls() {
+        return !scrolls.isEmpty();
+    }
+
     void removeExpiredScrolls() {
         scrolls.forEach((key, scroll) -> {
             if (!scroll.inUse.get() && System.nanoTime() - scroll.lastUseNanos > scroll.keepAlive.toNanos()) {

@@ -13,13 +13,18 @@ import org.jspecify.annotations.Nullable;
  * registry and each running request hold one reference; the views close with the last. Thread-safe.
  */
 final class SearchContext {
-
     final Map<Integer, ShardView> viewsByShardIndex;
+
+    /** The index against whose share the requests count. Naming more indices gains a search no further shares. */
+    final long indexId;
 
     /** Whether the context outlives its request. */
     volatile boolean isRetained;
 
     volatile boolean isPointInTime;
+
+    /** That of the latest request. */
+    volatile @Nullable RequestProgress progress;
 
     /** The point in time that owns the views. This context holds one reference to it. */
     private final @Nullable SearchContext lender;
@@ -30,7 +35,8 @@ final class SearchContext {
     private @Nullable SearchSource pendingFetch;
     private int referenceCount = 2;
 
-    SearchContext(SearchTask task, @Nullable SearchContext lender) {
+    SearchContext(long indexId, SearchTask task, @Nullable SearchContext lender) {
+        this.indexId = indexId;
         this.lender = lender;
         this.viewsByShardIndex = lender == null ? new ConcurrentHashMap<>() : lender.viewsByShardIndex;
         this.task = task;

@@ -8,14 +8,16 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
-/** The open {@link SearchContext}s of a data node. Their limit also bounds the queue of the search threads. Thread-safe. */
+/** The open {@link SearchContext}s of a data node. Their limit also bounds the queue of the {@link SearchScheduler}. Thread-safe. */
 final class SearchContexts {
     private final Map<Long, SearchContext> contexts = new ConcurrentHashMap<>();
     private final int maxContextCount;
 
     private final SearchTask.Budget budget;
+    private final ExpiryTimer expiryTimer;
 
-    SearchContexts(int maxContextCount, SearchTask.Budget budget) {
+    SearchContexts(int maxContextCount, SearchTask.Budget budget, ExpiryTimer expiryTimer) {
+        this.expiryTimer = expiryTimer;
         this.budget = budget;
         this.maxContextCount = maxContextCount;
     }
@@ -40,8 +42,10 @@ final class SearchContexts {
                     "this node has [" + maxContextCount + "] open searches and scrolls, which is its limit");
         }
         NodeRequest.Lender lender = request.lender();
-        SearchContext context = new SearchContext(task, lender == null ? null : borrowViews(lender, request.targets()));
+        SearchContext context = new SearchContext(
+                request.getFirstIndexId(), task, lender == null ? null : borrowViews(lender, request.targets()));
         contexts.put(request.contextId(), context);
+        expiryTimer.startTimer();
         return context;
     }
 
@@ -81,6 +85,16 @@ final class SearchContexts {
             throw createMissingError(contextId);
         }
         return context;
+    }
+
+    /** Returns how far the latest request of the context has come. */
+    NodeTiming getTiming(long contextId) {
+        SearchContext context = contexts.get(contextId);
+        RequestProgress progress = context == null ? null : context.progress;
+        if (progress != null) {
+            return progress.getTiming();
+        }
+        throw createMissingError(contextId);
     }
 
     void removeContext(long contextId) {

@@ -27,7 +27,6 @@ public final class SearchResult {
     private final List<IndexMetadata> indices;
     private final DocumentPositions positions;
     private final SearchTask task;
-    private final long startNanos = System.nanoTime();
     final QueryResult queryResult;
     List<ShardFailure> failures = List.of();
     List<BytesRef> renderedHits = List.of();
@@ -71,7 +70,7 @@ public final class SearchResult {
         if (pointInTimeId != null) {
             generator.writeStringField("pit_id", pointInTimeId);
         }
-        generator.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        generator.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(task.getElapsedNanos()));
         generator.writeBooleanField("timed_out", failures.stream().anyMatch(ShardFailure::isTimeout));
         if (source.terminateAfter() > 0) {
             generator.writeBooleanField("terminated_early", queryResult.isTerminatedEarly());

@@ -1,8 +1,10 @@
 package io.seqstore.node.search;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.seqstore.common.PeriodicTasks;
+import io.seqstore.common.Json;
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -24,14 +26,11 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +45,13 @@ public final class SearchService implements AutoCloseable {
     /** The in-sync copies that did and did not index the acknowledged writes. */
     public record RefreshCounts(int successfulCopies, int failedCopies) {}
 
-    private final Peers peers;
+    private final Coordinator coordinator;
     private final Duration maxDuration;
-    private final ExecutorService searchThreads;
+    private final SearchTask.Budget budget;
+    private final SearchScheduler scheduler;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("search-timer").daemon().factory());
+    private final ExpiryTimer expiryTimer;
     private final SearchContexts contexts;
     private final Refresher refresher;
     private final FieldTypeService fieldTypes;
@@ -60,25 +61,16 @@ public final class SearchService implements AutoCloseable {
     public SearchService(Settings settings, Peers peers, LocalCopies copies, IndexingService indexing) {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
-        this.peers = peers;
+        coordinator = new Coordinator(peers, new CopySelector(), new SearchStatistics());
         maxDuration = settings.get(SearchSettings.MAX_DURATION);
-        int threadCount = Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS));
-        searchThreads = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("search-", 0).daemon().factory(),
-                (_, _) -> {
-                    throw StoreException.ofUnavailableShard("node [" + peers.getLocalNodeName() + "] is stopping");
-                });
-        contexts = new SearchContexts(
-                MAX_CONCURRENT_SEARCH_COUNT + 2 * maxScrollCount,
-                new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
+        budget = new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit);
+        scheduler = new SearchScheduler(Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS)), budget::isScarce);
+        expiryTimer = new ExpiryTimer(timer, Duration.ofSeconds(1), this::removeExpiredState, this::hasExpiringState);
+        contexts = new SearchContexts(MAX_CONCURRENT_SEARCH_COUNT + 2 * maxScrollCount, budget, expiryTimer);
         scrolls = new Scrolls(peers, this::createTask, maxScrollCount);
         LocalViews views = new LocalViews(peers::getMetadata, copies, indexing);
-        ViewRenewer renewer = new ViewRenewer(views, System::nanoTime, new CoalescingTimer(timer));
+        PendingBarriers barriers = new PendingBarriers(views);
+        ViewRenewer renewer = new ViewRenewer(barriers, System::nanoTime, new CoalescingTimer(timer));
         fieldTypes = indexing.getFieldTypes();
         refresher = new Refresher(peers, renewer);
         copies.addListener(new LocalCopyListener() {
@@ -87,16 +79,19 @@ public final class SearchService implements AutoCloseable {
                 renewer.invalidateBarrier(copy.shardId());
             }
         });
-        ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, contexts, searchThreads);
-        pointsInTime = new PointsInTime(peers, runner, maxScrollCount);
-        QueryHandler queryHandler = new QueryHandler(runner);
+        ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, barriers, contexts, scheduler);
+        pointsInTime = new PointsInTime(coordinator, runner, maxScrollCount);
+        QueryHandler queryHandler = new QueryHandler(runner, coordinator.statistics());
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
         SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
         SearchMessage.LIST_FIELDS.registerHandler(
-                peers, message -> runner.handleRequest(message, (_, _) -> new FieldCollection(peers)));
+                peers, message -> runner.handleRequest(message, (_, _) -> new FieldCollection(coordinator)));
         SearchMessage.RELEASE_CONTEXT.registerHandler(
                 peers, message -> contexts.removeContext(message.getPayload().readLong()));
-        PeriodicTasks.scheduleTask(timer, Duration.ofSeconds(1), this::removeExpiredState);
+        SearchMessage.PROBE_PROGRESS.registerHandler(
+                peers,
+                message -> message.respond(
+                        contexts.getTiming(message.getPayload().readLong()).writeHeader(NodeTiming.createResponse())));
     }
 
     /** Must receive every metadata version. */
@@ -107,6 +102,11 @@ public final class SearchService implements AutoCloseable {
     /** Returns the task of one request, which the caller closes after it has rendered the response. */
     public SearchTask createTask() {
         return contexts.createTask(maxDuration);
+    }
+
+    /** As {@link #createTask()}, for a search that adds its spans to {@code trace}. */
+    public SearchTask createTask(RequestTrace trace) {
+        return new SearchTask(budget, maxDuration, trace);
     }
 
     /**
@@ -166,8 +166,10 @@ public final class SearchService implements AutoCloseable {
             return null;
         }
         long bodyLength = request.body().toString().length();
-        return scrolls.registerScroll(
+        String scrollId = scrolls.registerScroll(
                 search, request.scrollKeepAlive(), QueryHandler.PARSED_BYTES_PER_BODY_BYTE * bodyLength);
+        expiryTimer.startTimer();
+        return scrollId;
     }
 
     /** Returns a search whose pages the caller requests itself. It must be closed. */
@@ -175,7 +177,7 @@ public final class SearchService implements AutoCloseable {
         if (request.scrollKeepAlive() != null) {
             Scrolls.validateKeepAlive("scroll", request.scrollKeepAlive());
         }
-        return new DistributedSearch(peers, request);
+        return new DistributedSearch(coordinator, request, Set.of());
     }
 
     public PointsInTime getPointsInTime() {
@@ -208,7 +210,7 @@ public final class SearchService implements AutoCloseable {
                 .join();
         try (SearchTask task = createTask()) {
             ClusterMetadata metadata =
-                    fieldTypes.waitForMetadata(new FieldCollection(peers).findMetadataVersion(indices, task));
+                    fieldTypes.waitForMetadata(new FieldCollection(coordinator).findMetadataVersion(indices, task));
             Map<String, FieldCatalog> catalogs = new TreeMap<>();
             for (IndexMetadata index : indices) {
                 catalogs.put(
@@ -223,7 +225,20 @@ public final class SearchService implements AutoCloseable {
         }
     }
 
+    /** Returns {@code indices.search} of Elasticsearch's node statistics. */
+    public ObjectNode renderStatistics() {
+        ObjectNode output = Json.MAPPER.createObjectNode().put("open_contexts", contexts.getOpenCount());
+        coordinator.statistics().renderFields(output);
+        return output;
+    }
+
     public void registerMetrics(PrometheusRegistry registry) {
+        coordinator.statistics().registerMetrics(registry);
+        GaugeWithCallback.builder()
+                .name("seqstore_search_queued_requests")
+                .help("Requests that wait for a search thread of this node")
+                .callback(callback -> callback.call(scheduler.getWaitingRequestCount()))
+                .register(registry);
         GaugeWithCallback.builder()
                 .name("seqstore_search_open_contexts")
                 .help("Searches and scrolls that hold views on this node")
@@ -236,17 +251,19 @@ public final class SearchService implements AutoCloseable {
                 .register(registry);
     }
 
+    private boolean hasExpiringState() {
+        return contexts.getOpenCount() > 0 || scrolls.hasScrolls();
+    }
+
     private void removeExpiredState() {
         scrolls.removeExpiredScrolls();
         contexts.removeExpiredContexts();
-        refresher.removeExpiredRemovals();
     }
 
-    /** Search threads are not interrupted, because that would close the file channels that they read. */
     @Override
     public void close() {
         timer.shutdownNow();
         contexts.removeAllContexts();
-        searchThreads.close();
+        scheduler.close();
     }
 }

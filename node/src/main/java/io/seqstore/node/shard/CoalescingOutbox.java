@@ -14,17 +14,15 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one loop's replication messages, across shards, into one frame per peer and lane. A frame is the sender's
- * {@link NodePressure} followed by messages.
+ * {@link FullDisks flood-stage reason}, if any, followed by messages.
  */
 final class CoalescingOutbox implements Outbox {
     /** A frame of this size is sent at once: waiting would save nothing, and growing it would copy it. */
     private static final int TARGET_FRAME_BYTES = 32 * 1024;
-
-    /** The limit of lazy messages, less the interval of the tick that releases them. */
-    private static final long MAX_DELAY_MILLIS = Timeouts.LAZY_SEND_MILLIS - 25;
 
     interface FrameSender {
         void sendFrame(String nodeName, Lane lane, WireWriter frame);
@@ -33,7 +31,7 @@ final class CoalescingOutbox implements Outbox {
     private record LazyMessages(long dueMillis, List<ShardMessage> messages) {}
 
     private final FrameSender sender;
-    private final Supplier<NodePressure> localPressure;
+    private final Supplier<@Nullable String> floodStageReason;
     private final LongSupplier clock;
 
     /** By node, in the order of their deadlines. A node that has an open frame of the DATA lane has no entry. */
@@ -42,9 +40,9 @@ final class CoalescingOutbox implements Outbox {
     private final Map<String, WireWriter> dataFrames = new HashMap<>();
     private final Map<String, WireWriter> recoveryFrames = new HashMap<>();
 
-    CoalescingOutbox(FrameSender sender, Supplier<NodePressure> localPressure, LongSupplier clock) {
+    CoalescingOutbox(FrameSender sender, Supplier<@Nullable String> floodStageReason, LongSupplier clock) {
         this.sender = sender;
-        this.localPressure = localPressure;
+        this.floodStageReason = floodStageReason;
         this.clock = clock;
     }
 
@@ -69,13 +67,21 @@ final class CoalescingOutbox implements Outbox {
         } else if (!FaultPoints.shouldDrop("replication.send", message)) {
             lazyMessages
                     .computeIfAbsent(
-                            nodeName, _ -> new LazyMessages(clock.getAsLong() + MAX_DELAY_MILLIS, new ArrayList<>()))
+                            nodeName,
+                            _ -> new LazyMessages(clock.getAsLong() + Timeouts.LAZY_SEND_MILLIS, new ArrayList<>()))
                     .messages()
                     .add(message);
         }
     }
 
-    /** Adds the lazy messages that have waited long enough to the next flush. Call it on every tick. */
+    /** Returns when {@link #releaseDueMessages} next has work. */
+    long getDeadlineMillis() {
+        return lazyMessages.isEmpty()
+                ? LoopTimer.NO_DEADLINE
+                : lazyMessages.firstEntry().getValue().dueMillis();
+    }
+
+    /** Adds the lazy messages that have waited long enough to the next flush. */
     void releaseDueMessages() {
         long nowMillis = clock.getAsLong();
         while (!lazyMessages.isEmpty() && lazyMessages.firstEntry().getValue().dueMillis() <= nowMillis) {
@@ -87,7 +93,7 @@ final class CoalescingOutbox implements Outbox {
     private WireWriter openFrame(String nodeName, Lane lane) {
         WireWriter frame = getFrames(lane).get(nodeName);
         if (frame == null) {
-            frame = localPressure.get().writeTo(new WireWriter());
+            frame = new WireWriter().writeOptionalString(floodStageReason.get());
             getFrames(lane).put(nodeName, frame);
             LazyMessages waiting = lane == Lane.DATA ? lazyMessages.remove(nodeName) : null;
             if (waiting != null) {

@@ -29,10 +29,16 @@ public interface DerivedIndices {
     }
 
     /**
-     * Returns the node's indexing backlog as a fraction of its bound, without blocking. Writes to every shard with a
-     * copy on this node are delayed from 0.5, and wait and are finally refused from 1.
+     * Returns the estimated time that this node needs for its overdue indexing, without blocking. Overdue are all
+     * unindexed operations of a searched copy, and those beyond two batches of any other. The estimate is not smoothed.
      */
-    double getBacklogRatio();
+    long getOverdueIndexingNanos();
+
+    /**
+     * Returns, without blocking, whether the copy is in sync and has indexed what preceded its admission, so that a search
+     * waits no longer than on a copy that never left. That needs no search. It is also true if the index keeps failing.
+     */
+    boolean isSearchReady(ShardId shardId);
 
     Statistics getStatistics(ShardId shardId);
 

@@ -5,24 +5,22 @@ public final class MessageTypes {
     public static final int REPLICATION = 40;
     public static final int WRITE = 41;
     public static final int GET = 42;
-    public static final int PRESSURE = 43;
+    public static final int FLOOD_STAGE = 43;
     public static final int COPY_STATISTICS = 44;
     public static final int MAINTENANCE = 45;
     public static final int HISTORY_BOUNDS = 46;
     public static final int HISTORY_DIGEST = 47;
     public static final int OPERATIONS = 48;
-    public static final int RANGE_OFFER = 90;
-    public static final int MERGE_OFFER = 91;
-    public static final int SEGMENT_CHUNK = 92;
-    public static final int BUILD_RANGE = 93;
-    public static final int OFFER_REQUEST = 94;
+    public static final int PULL_SEGMENTS = 90;
     public static final int DECIDE_FIELDS = 95;
     public static final int DECIDE_SHARD_FIELDS = 96;
     public static final int SCAN_FIELDS = 97;
     public static final int READ_RECORDED_FIELDS = 98;
     public static final int NODE_STATISTICS = 121;
+    public static final int SEALED_RANGE = 130;
     public static final int SNAPSHOT_SHARD = 140;
     public static final int RESTORE_SHARD = 141;
+    public static final int TASKS = 150;
 
     private MessageTypes() {}
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,15 +36,16 @@ public final class ShardLoop implements Executor {
     private final AtomicBoolean passScheduled = new AtomicBoolean();
     private final List<Runnable> pollers = new CopyOnWriteArrayList<>();
 
-    private final Runnable tickTask = this::runTick;
+    private final List<BooleanSupplier> pollConditions = new CopyOnWriteArrayList<>();
+    private final Runnable passTask = this::runPass;
     private final LoopTimer timer;
     private @Nullable ShardHost host;
+    private long pollMillis = LoopTimer.NO_DEADLINE;
 
     ShardLoop(EventExecutor thread, CoalescingOutbox outbox) {
         this.thread = thread;
         this.outbox = outbox;
-        timer = new LoopTimer(thread, () -> execute(tickTask));
-        thread.execute(timer::start);
+        timer = new LoopTimer(thread, () -> execute(this::runTick));
     }
 
     /** The clock of every timeout on a loop. */
@@ -62,9 +64,15 @@ public final class ShardLoop implements Executor {
         thread.schedule(() -> execute(task), delayMillis, TimeUnit.MILLISECONDS);
     }
 
-    /** Runs {@code poller} on this loop after every tick and every metadata change. */
+    /** Runs {@code poller} on this loop after every tick and every metadata change. A loop without timeouts rarely ticks. */
     public void addPoller(Runnable poller) {
         pollers.add(poller);
+    }
+
+    /** As {@link #addPoller(Runnable)}, and makes the loop tick while {@code hasWork} holds at the end of a pass. */
+    public void addPoller(Runnable poller, BooleanSupplier hasWork) {
+        pollers.add(poller);
+        pollConditions.add(hasWork);
     }
 
     /** Starts an operation of the host on this loop, where the future also completes. */
@@ -120,13 +128,15 @@ public final class ShardLoop implements Executor {
         if (host != null) {
             host.tick();
         }
+        pollMillis = LoopTimer.NO_DEADLINE;
+        outbox.releaseDueMessages();
         pollers.forEach(ShardLoop::runLogged);
     }
 
     private void schedulePass() {
         if (!passScheduled.get() && passScheduled.compareAndSet(false, true)) {
             try {
-                thread.execute(this::runPass);
+                thread.execute(passTask);
             } catch (RejectedExecutionException e) {
                 LOG.debug("discarding tasks: the event loop has stopped");
             }
@@ -135,11 +145,11 @@ public final class ShardLoop implements Executor {
 
     private void runPass() {
         try {
+            if (host != null) {
+                host.advanceTime();
+            }
             Runnable task;
             for (int taskCount = 0; taskCount < MAX_TASKS_PER_PASS && (task = tasks.poll()) != null; taskCount++) {
-                if (!task.equals(tickTask) && timer.recordTask()) {
-                    runLogged(tickTask);
-                }
                 runLogged(task);
             }
             if (host != null) {
@@ -153,6 +163,21 @@ public final class ShardLoop implements Executor {
             if (!tasks.isEmpty()) {
                 schedulePass();
             }
+            planNextTick();
+        }
+    }
+
+    /** A write that completes within one interval cancels its tick, which costs far less than a wake-up. */
+    private void planNextTick() {
+        long nowMillis = getMonotonicMillis();
+        boolean polling = false;
+        for (BooleanSupplier condition : pollConditions) {
+            polling |= condition.getAsBoolean();
+        }
+        pollMillis = polling ? Math.min(pollMillis, nowMillis + ShardHost.TICK_MILLIS) : LoopTimer.NO_DEADLINE;
+        long hostMillis = host == null ? LoopTimer.NO_DEADLINE : host.getNextTickMillis();
+        if (!thread.isShuttingDown()) {
+            timer.setDeadline(Math.min(Math.min(pollMillis, hostMillis), outbox.getDeadlineMillis()), nowMillis);
         }
     }
 

@@ -18,21 +18,19 @@ import java.util.function.Consumer;
 /** Assigns shards to loops, which run on the I/O threads of the DATA lane, and delivers replication messages. Thread-safe. */
 public final class ShardLoops {
     private final Peers peers;
-    private final PressureMonitor pressure;
+    private final FullDisks fullDisks;
     private final List<ShardLoop> loops = new ArrayList<>();
 
-    ShardLoops(Peers peers, PressureMonitor pressure) {
+    ShardLoops(Peers peers, FullDisks fullDisks) {
         this.peers = peers;
-        this.pressure = pressure;
+        this.fullDisks = fullDisks;
         Transport transport = peers.getTransport();
         for (EventExecutor thread : transport.getDataEventLoopGroup()) {
             CoalescingOutbox outbox = new CoalescingOutbox(
                     (nodeName, lane, frame) -> peers.sendMessage(nodeName, lane, MessageTypes.REPLICATION, frame),
-                    pressure::getLocalPressure,
+                    fullDisks::getLocalReason,
                     ShardLoop::getMonotonicMillis);
-            ShardLoop loop = new ShardLoop(thread, outbox);
-            loop.addPoller(outbox::releaseDueMessages);
-            loops.add(loop);
+            loops.add(new ShardLoop(thread, outbox));
         }
         transport.registerHandler(MessageTypes.REPLICATION, this::dispatchFrame);
         transport.addDisconnectListener(this::dispatchDisconnection);
@@ -51,17 +49,6 @@ public final class ShardLoops {
         return Math.floorMod(shardId.indexId() + shardId.shardNumber(), loops.size());
     }
 
-    /** Runs {@code task} after the present pass if the caller is a loop, and otherwise at once. */
-    void runAfterPass(Runnable task) {
-        for (EventExecutor thread : peers.getTransport().getDataEventLoopGroup()) {
-            if (thread.inEventLoop() && !thread.isShuttingDown()) {
-                thread.execute(task);
-                return;
-            }
-        }
-        task.run();
-    }
-
     void notifyHosts(Consumer<ShardHost> event) {
         for (ShardLoop loop : loops) {
             loop.notifyHost(event);
@@ -71,7 +58,7 @@ public final class ShardLoops {
     private void dispatchFrame(InboundMessage frame) {
         String sender = frame.getSender();
         WireReader reader = frame.getPayload();
-        pressure.recordPeerPressure(sender, NodePressure.readFrom(reader));
+        fullDisks.setReason(sender, reader.readOptionalString());
         while (reader.hasRemaining()) {
             ShardMessage message = ShardMessage.readFrom(reader);
             getLoop(message.shardId()).notifyHost(host -> host.onMessage(sender, message));

@@ -2,7 +2,6 @@ package io.seqstore.node.shard;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.FaultPoints;
-import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
@@ -19,6 +18,7 @@ import io.seqstore.replication.port.Clock;
 import io.seqstore.replication.port.ControllerPort;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
+import io.seqstore.replication.port.LoadPort;
 import io.seqstore.replication.port.ReplicationLimits;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageConfig;
@@ -26,17 +26,17 @@ import io.seqstore.storage.StorageThreads;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +44,6 @@ import org.slf4j.LoggerFactory;
 /** Runs the replication state machines of this node on its event loops, its storage and its controller client. */
 public final class ShardRuntime implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardRuntime.class);
-    private static final long MONITOR_INTERVAL_MILLIS = 250;
     private static final long STOP_TIMEOUT_SECONDS = 10;
 
     /** The last nodes of a cluster stop without a controller quorum. */
@@ -57,30 +56,38 @@ public final class ShardRuntime implements Closeable {
     private final NodeStorage storage;
     private final LogPositionRecord positionRecord;
     private final StorageThreads storageThreads;
-    private final PressureMonitor pressure;
+    private final FullDisks fullDisks;
+    private final FloodStageMonitor floodStageMonitor;
+    private final ImpairedPeers impairedPeers;
     private final ShardLoops loops;
     private final LocalCopies copies;
 
     /** Its queue is bounded by the copies, each of which has few file operations pending. */
-    private final ScheduledExecutorService fileExecutor;
+    private final ExecutorService fileExecutor;
 
     private volatile LongConsumer syncListener = durationNanos -> {};
+    private volatile LongConsumer creditWaitListener = waitMillis -> {};
+    private volatile IntSupplier backlogSource = () -> 0;
     private volatile long startedIncarnation;
 
     /** Recovers the storage. No copy opens before {@link #startHosts}. */
     public ShardRuntime(Settings settings, Peers peers, ControllerClient controller) throws IOException {
         this.peers = peers;
         this.controller = controller;
-        pressure = new PressureMonitor(peers);
-        loops = new ShardLoops(peers, pressure);
-        monitorCpuStarvation(loops.getLoops().getFirst(), pressure);
+        fullDisks = new FullDisks(peers);
+        impairedPeers = new ImpairedPeers(fullDisks::requestReason, peers::isReachable, ShardLoop::getMonotonicMillis);
+        loops = new ShardLoops(peers, fullDisks);
         copies = new LocalCopies(peers.getLocalNodeName(), loops);
+        copies.addListener(new SealedRangeExchange(peers, copies));
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
         positionRecord = new LogPositionRecord(
                 settings.get(ControllerSettings.PATH_RUNTIME),
                 peers.getLocalNodeName(),
                 settings.get(NodeSettings.PATH_DATA));
-        FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, storage, pressure);
+        fileExecutor = Executors.newFixedThreadPool(
+                Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 2, 8),
+                new DefaultThreadFactory("shard-files", true));
+        floodStageMonitor = new FloodStageMonitor(settings, copies, storage, fullDisks, fileExecutor);
         storageThreads = StorageThreads.start(
                 storage,
                 position -> {
@@ -89,25 +96,12 @@ public final class ShardRuntime implements Closeable {
                 },
                 failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),
                 (shardId, failure) -> loops.getLoop(shardId).notifyHost(host -> host.failCopy(shardId, failure)));
-        storageThreads.setCommitTrigger(loops::runAfterPass);
-        DiskWaitEstimator diskWaitEstimator = DiskWaitEstimator.createForThisProcess();
+        CommitDispatcher commits = new CommitDispatcher(peers.getTransport(), storageThreads);
+        storageThreads.setCommitTrigger(commits::scheduleCommit);
         storageThreads.setSyncListener(durationNanos -> {
-            long waitMillis = diskWaitEstimator.estimateWaitMillis(durationNanos);
-            loops.notifyHosts(host -> host.onLogSynced(waitMillis));
+            commits.recordCommit(durationNanos);
+            floodStageMonitor.onLogSynced();
             syncListener.accept(durationNanos);
-        });
-        fileExecutor = Executors.newScheduledThreadPool(
-                Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 2, 8),
-                new DefaultThreadFactory("shard-files", true));
-        Duration monitorInterval = Duration.ofMillis(MONITOR_INTERVAL_MILLIS);
-        PeriodicTasks.scheduleTask(fileExecutor, Duration.ZERO, monitorInterval, floodStageMonitor::checkDisk);
-    }
-
-    private static void monitorCpuStarvation(ShardLoop loop, PressureMonitor pressure) {
-        loop.execute(() -> {
-            CpuStarvationSampler sampler =
-                    new CpuStarvationSampler(CpuStarvationSampler::readRunQueueMillis, ShardLoop.getMonotonicMillis());
-            loop.addPoller(() -> pressure.setCpuStarved(sampler.sampleStarvation(ShardLoop.getMonotonicMillis())));
         });
     }
 
@@ -136,7 +130,6 @@ public final class ShardRuntime implements Closeable {
         List<ShardLoop> allLoops = loops.getLoops();
         ReplicationLimits limits =
                 ReplicationLimits.ofDefaults(Runtime.getRuntime().maxMemory(), allLoops.size());
-        PeerConditionMonitor conditionMonitor = new PeerConditionMonitor(peers, pressure);
         for (ShardLoop loop : allLoops) {
             HostConfig config = new HostConfig(
                     peers.getLocalNodeName(),
@@ -150,10 +143,10 @@ public final class ShardRuntime implements Closeable {
                     new ControllerAdapter(controller, loop),
                     new SystemClock(),
                     new DocumentUpdater(),
-                    copies.createCopyListener());
+                    copies.createCopyListener(),
+                    new LoadAdapter());
             ShardHost host = new ShardHost(config, ports);
             loop.execute(() -> loop.setHost(host));
-            loop.addPoller(() -> host.setPeerConditions(conditionMonitor.updateConditions(host.drainLaggingNodes())));
         }
         LocalChangeFilter filter = new LocalChangeFilter(peers.getLocalNodeName());
         controller.addListener((metadata, delta) -> {
@@ -161,8 +154,8 @@ public final class ShardRuntime implements Closeable {
             allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata, affectsHosts)));
         });
         controller.setWriteCounters(this::collectWriteCounters);
-        controller.setFloodStage(pressure::isAtFloodStage);
-        controller.setImpairedPeers(conditionMonitor::getImpairedPeers);
+        controller.setFloodStage(floodStageMonitor::pollFloodStage);
+        controller.setImpairedPeers(impairedPeers::createReport);
     }
 
     /** Has the node marked as stopping. The future completes once its exit stalls no shard that can do without it. */
@@ -178,6 +171,11 @@ public final class ShardRuntime implements Closeable {
         syncListener = listener;
     }
 
+    /** {@code listener} receives the milliseconds for which each delayed write waited for credit. */
+    public void setCreditWaitListener(LongConsumer listener) {
+        creditWaitListener = listener;
+    }
+
     public ShardLoops getLoops() {
         return loops;
     }
@@ -186,8 +184,17 @@ public final class ShardRuntime implements Closeable {
         return copies;
     }
 
-    public PressureMonitor getPressureMonitor() {
-        return pressure;
+    public FullDisks getFullDisks() {
+        return fullDisks;
+    }
+
+    /** See {@link LoadPort#getBacklogPercent}. */
+    public void setBacklogSource(IntSupplier percentSource) {
+        backlogSource = percentSource;
+    }
+
+    public int getBacklogPercent() {
+        return backlogSource.getAsInt();
     }
 
     public NodeStorage getStorage() {
@@ -274,6 +281,28 @@ public final class ShardRuntime implements Closeable {
         @Override
         public void fetchLatestMetadata(Consumer<ClusterMetadata> callback) {
             client.fetchLatestMetadata().thenAccept(metadata -> loop.notifyHost(host -> callback.accept(metadata)));
+        }
+    }
+
+    private final class LoadAdapter implements LoadPort {
+        @Override
+        public int getBacklogPercent() {
+            return backlogSource.getAsInt();
+        }
+
+        @Override
+        public void onWriteDelayed(long waitMillis) {
+            creditWaitListener.accept(waitMillis);
+        }
+
+        @Override
+        public boolean isLinkImpaired(String nodeName) {
+            return impairedPeers.isImpaired(nodeName);
+        }
+
+        @Override
+        public void onPeerLagging(String nodeName) {
+            impairedPeers.watchNode(nodeName);
         }
     }
 

@@ -2,28 +2,22 @@ package io.seqstore.node.snapshot;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
-import io.seqstore.common.FileLookups;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
-import io.seqstore.storage.io.DirectoryLock;
-import io.seqstore.storage.io.Disk;
+import io.seqstore.node.snapshot.blob.BlobStore;
 import io.seqstore.storage.io.FileFormat;
-import io.seqstore.storage.io.LocalDisk;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,35 +25,29 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A directory that every node can reach: {@code snapshots/NAME} describes a snapshot, and {@code increments/} holds the data. Blocks. */
+/**
+ * The snapshots in a store: {@code snapshots/NAME} describes one, and {@code increments/} holds the data. Blocks.
+ *
+ * <p>A stalled node can lose the lock unknowingly, and still no successful snapshot lacks a file. A snapshot is marked as in
+ * progress before its lock is confirmed, and succeeds only by replacing that mark. A deletion replaces every such mark by a
+ * failure, chooses its files, and confirms its lock before it deletes them.
+ */
 public final class Repository {
+    private static final String BUSY_ERROR_TYPE = "concurrent_snapshot_execution_exception";
     private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
     private static final Pattern VALID_NAME = Pattern.compile("[a-z0-9][a-z0-9_.+-]{0,199}");
+    private static final String SNAPSHOT_DIRECTORY = "snapshots";
     private static final String SNAPSHOT_SUFFIX = ".snapshot";
-    private static final Disk DISK = new LocalDisk();
+    private static final String INCREMENT_DIRECTORY = "increments";
+    private static final String INCREMENT_SUFFIX = ".batches";
 
     /** All listings of a process together hold one description. */
     private static final Object LISTING_LOCK = new Object();
 
-    private final Path directory;
+    private final BlobStore store;
 
-    private Repository(Path directory) {
-        this.directory = directory;
-    }
-
-    /** Opens {@code location}, which must lie within one of {@code allowedRoots}. A relative location starts at the first. */
-    static Repository open(List<Path> allowedRoots, String location) {
-        if (location.indexOf('\0') >= 0) {
-            throw new StoreException(400, "repository_exception", "[location] must not contain a NUL character");
-        }
-        for (Path root : allowedRoots) {
-            Path directory = root.resolve(location).normalize();
-            if (directory.startsWith(root)) {
-                return new Repository(directory);
-            }
-        }
-        throw new StoreException(
-                400, "repository_exception", "location [" + location + "] is not within path.repo=" + allowedRoots);
+    Repository(BlobStore store) {
+        this.store = store;
     }
 
     static String validateName(String name) {
@@ -68,6 +56,10 @@ public final class Repository {
                     400, "invalid_snapshot_name_exception", "name [" + name + "] must match " + VALID_NAME);
         }
         return name;
+    }
+
+    public static StoreException createMissingError(String name) {
+        return new StoreException(404, "snapshot_missing_exception", "snapshot [" + name + "] is missing");
     }
 
     /**
@@ -89,91 +81,12 @@ public final class Repository {
         }
     }
 
-    /** Returns the names in alphabetical order. Only a directory that the file system reports as absent counts as empty. */
+    /** Returns the names in alphabetical order. */
     public List<String> listSnapshotNames() throws IOException {
-        try {
-            return DISK.listNames(getSnapshotDirectory()).stream()
-                    .filter(fileName -> fileName.endsWith(SNAPSHOT_SUFFIX))
-                    .map(fileName -> fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length()))
-                    .toList();
-        } catch (NoSuchFileException absent) {
-            return List.of();
-        }
-    }
-
-    private Snapshot checkCoordinator(Snapshot inProgress) throws IOException {
-
-        synchronized (Repository.class) {
-            try (DirectoryLock lock = DirectoryLock.tryAcquire(directory)) {
-                return lock == null ? inProgress : readEndedSnapshot(inProgress.name());
-            } catch (FileSystemException failure) {
-                // A repository that is mounted read-only can still be listed.
-                LOGGER.debug("cannot check the coordinator of snapshot [{}]", inProgress.name(), failure);
-                return inProgress;
-            }
-        }
-    }
-
-    /**
-     * Deletes a snapshot, then the increments that no other snapshot needs. The others come from a listing that shows this
-     * snapshot too, and each must be readable, so a failed look-up never passes for an empty repository.
-     *
-     * @param restoredUuids the snapshots that are being restored
-     */
-    void deleteSnapshot(String name, Set<String> restoredUuids) throws IOException {
-        try (var _ = acquireLock()) {
-            List<String> otherNames = new ArrayList<>(listSnapshotNames());
-            if (!otherNames.remove(validateName(name))) {
-                throw createMissingError(name);
-            }
-            if (!restoredUuids.isEmpty()
-                    && restoredUuids.contains(readSnapshot(name).uuid())) {
-                throw new StoreException(
-                        503,
-                        "concurrent_snapshot_execution_exception",
-                        "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
-            }
-            Files.delete(resolveSnapshot(name));
-            DISK.syncDirectory(getSnapshotDirectory());
-            Set<Path> neededFiles = new HashSet<>();
-            for (String otherName : otherNames) {
-                readSnapshotFile(otherName)
-                        .listIncrements()
-                        .forEach(increment -> neededFiles.add(resolveIncrement(increment.fileId())));
-            }
-            for (String fileName : DISK.listNames(getIncrementDirectory())) {
-                Path file = getIncrementDirectory().resolve(fileName);
-                if (fileName.endsWith(IncrementFile.SUFFIX) && !neededFiles.contains(file)) {
-                    Files.delete(file);
-                }
-            }
-        }
-    }
-
-    /** Excludes other snapshots and deletions, on any node. The lock ends with its process. */
-    DirectoryLock acquireLock() throws IOException {
-        DISK.createDirectories(getSnapshotDirectory());
-        DISK.createDirectories(getIncrementDirectory());
-        synchronized (Repository.class) {
-            DirectoryLock lock = DirectoryLock.tryAcquire(directory);
-            if (lock == null) {
-                throw new StoreException(
-                        503,
-                        "concurrent_snapshot_execution_exception",
-                        "a snapshot or a deletion is running in " + directory);
-            }
-            return lock;
-        }
-    }
-
-    /** The caller holds the lock, so a snapshot that is still marked as in progress has failed. */
-    Snapshot readEndedSnapshot(String name) throws IOException {
-        Snapshot snapshot = readSnapshotFile(name);
-        if (isInProgress(snapshot)) {
-            snapshot = snapshot.withFailure("the coordinating node stopped");
-            writeSnapshot(snapshot);
-        }
-        return snapshot;
+        return store.listNames(SNAPSHOT_DIRECTORY).stream()
+                .filter(fileName -> fileName.endsWith(SNAPSHOT_SUFFIX))
+                .map(fileName -> fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length()))
+                .toList();
     }
 
     public Snapshot readSnapshot(String name) throws IOException {
@@ -184,8 +97,135 @@ public final class Repository {
         }
     }
 
+    /**
+     * Deletes snapshots, then the increments that no other snapshot needs. The others come from a listing that shows these
+     * snapshots too, and each must be readable, so a failed look-up never passes for an empty repository.
+     *
+     * @param restoredUuids the snapshots that are being restored
+     */
+    void deleteSnapshots(List<String> names, Set<String> restoredUuids) throws IOException {
+        try (BlobStore.Lock lock = acquireLock()) {
+            List<String> otherNames = new ArrayList<>(listSnapshotNames());
+            for (String name : names) {
+                if (!otherNames.remove(validateName(name))) {
+                    throw createMissingError(name);
+                }
+                if (!restoredUuids.isEmpty()
+                        && restoredUuids.contains(readSnapshot(name).uuid())) {
+                    throw new StoreException(
+                            503,
+                            BUSY_ERROR_TYPE,
+                            "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
+                }
+            }
+            store.deleteBlobs(
+                    SNAPSHOT_DIRECTORY,
+                    names.stream().map(name -> name + SNAPSHOT_SUFFIX).toList());
+            Set<String> unusedNames = new TreeSet<>(store.listNames(INCREMENT_DIRECTORY));
+            unusedNames.removeIf(fileName -> !fileName.endsWith(INCREMENT_SUFFIX));
+            for (String otherName : otherNames) {
+                readEndedSnapshot(otherName, lock)
+                        .listIncrements()
+                        .forEach(increment -> unusedNames.remove(increment.fileId() + INCREMENT_SUFFIX));
+            }
+            lock.confirmOwnership();
+            store.deleteBlobs(INCREMENT_DIRECTORY, List.copyOf(unusedNames));
+        }
+    }
+
+    /** Excludes other snapshots and deletions, on any node. */
+    BlobStore.Lock acquireLock() throws IOException {
+        synchronized (Repository.class) {
+            BlobStore.Lock lock = store.tryLock();
+            if (lock == null) {
+                throw new StoreException(
+                        503, BUSY_ERROR_TYPE, "a snapshot or a deletion is running in " + getLocation());
+            }
+            return lock;
+        }
+    }
+
+    /** The caller holds {@code lock}, so a snapshot that is still marked as in progress has failed. */
+    Snapshot readEndedSnapshot(String name, BlobStore.Lock lock) throws IOException {
+        Snapshot snapshot = readSnapshotFile(name);
+        if (isInProgress(snapshot)) {
+            snapshot = snapshot.withFailure("the coordinating node stopped");
+            endSnapshot(snapshot, lock);
+        }
+        return snapshot;
+    }
+
+    /** Marks a snapshot as in progress. The increments that the caller found under {@code lock} then stay until it ends. */
+    void beginSnapshot(Snapshot started, BlobStore.Lock lock) throws IOException {
+        store.updateBlob(getSnapshotKey(started.name()), content -> {
+            if (content != null) {
+                throw new StoreException(
+                        400,
+                        "snapshot_name_already_in_use_exception",
+                        "snapshot [" + started.name() + "] already exists");
+            }
+            return encodeSnapshot(started);
+        });
+        lock.confirmOwnership();
+    }
+
+    /** Replaces the mark of {@link #beginSnapshot}. */
+    void endSnapshot(Snapshot ended, BlobStore.Lock lock) throws IOException {
+        String key = getSnapshotKey(ended.name());
+        store.updateBlob(key, content -> {
+            Snapshot current = content == null ? null : decodeSnapshot(content, key);
+            if (current == null || !isInProgress(current) || !current.uuid().equals(ended.uuid())) {
+                throw new IOException("another node has ended or deleted snapshot [" + ended.name() + "]");
+            }
+            lock.confirmOwnership();
+            return encodeSnapshot(ended);
+        });
+    }
+
+    /** Returns whether this node sees every file of {@code shard} at its full size. */
+    boolean containsFiles(Snapshot.Shard shard) throws IOException {
+        for (Snapshot.Increment increment : shard.increments()) {
+            if (store.findSize(getIncrementKey(increment.fileId())) != increment.sizeBytes()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    BlobStore getStore() {
+        return store;
+    }
+
+    String getLocation() {
+        return store.getLocation();
+    }
+
+    static String getIncrementKey(UUID fileId) {
+        return INCREMENT_DIRECTORY + "/" + fileId + INCREMENT_SUFFIX;
+    }
+
+    private Snapshot checkCoordinator(Snapshot inProgress) {
+        // The monitor keeps this brief use of the lock from refusing a snapshot that starts on the same node.
+        synchronized (Repository.class) {
+            try (BlobStore.Lock lock = store.tryLock()) {
+                return lock == null ? inProgress : readEndedSnapshot(inProgress.name(), lock);
+            } catch (IOException failure) {
+                // A read-only repository can still be listed.
+                LOGGER.debug("cannot check the coordinator of snapshot [{}]", inProgress.name(), failure);
+                return inProgress;
+            }
+        }
+    }
+
     private Snapshot readSnapshotFile(String name) throws IOException {
-        WireReader reader = FileFormat.SNAPSHOT.readFile(DISK, resolveSnapshot(name));
+        String key = getSnapshotKey(name);
+        try (InputStream content = store.openBlob(key)) {
+            return decodeSnapshot(content.readAllBytes(), key);
+        }
+    }
+
+    private static Snapshot decodeSnapshot(byte[] content, String key) throws IOException {
+        WireReader reader = FileFormat.SNAPSHOT.decodeContent(content, Path.of(key));
         byte[] uncompressedJson = reader.readByteArray();
         try (InputStream json = reader.hasRemaining()
                 ? new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(reader.readByteArray()))
@@ -195,53 +235,20 @@ public final class Repository {
     }
 
     /** The JSON repeats the mapping of every index, so it exists only in compressed form. Version 1 had it in the first field. */
-    void writeSnapshot(Snapshot snapshot) throws IOException {
+    private static byte[] encodeSnapshot(Snapshot snapshot) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream json = new ZstdOutputStreamNoFinalizer(compressed)) {
             Json.MAPPER.writeValue(json, snapshot);
         }
-        FileFormat.SNAPSHOT.writeFile(
-                DISK,
-                resolveSnapshot(snapshot.name()),
+        return FileFormat.SNAPSHOT.encodeContent(
                 writer -> writer.writeByteArray(new byte[0]).writeByteArray(compressed.toByteArray()));
-    }
-
-    /** Returns whether this node sees every file of {@code shard} at its full size.  */
-    boolean containsFiles(Snapshot.Shard shard) throws IOException {
-        for (Snapshot.Increment increment : shard.increments()) {
-            BasicFileAttributes attributes = FileLookups.findAttributes(resolveIncrement(increment.fileId()));
-            if (attributes == null || attributes.size() != increment.sizeBytes()) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    String getLocation() {
-        return directory.toString();
-    }
-
-    Path resolveIncrement(UUID fileId) {
-        return getIncrementDirectory().resolve(fileId + IncrementFile.SUFFIX);
-    }
-
-    public static StoreException createMissingError(String name) {
-        return new StoreException(404, "snapshot_missing_exception", "snapshot [" + name + "] is missing");
     }
 
     private static boolean isInProgress(Snapshot snapshot) {
         return snapshot.outcome().state() == Snapshot.State.IN_PROGRESS;
     }
 
-    private Path resolveSnapshot(String name) {
-        return getSnapshotDirectory().resolve(validateName(name) + SNAPSHOT_SUFFIX);
-    }
-
-    private Path getSnapshotDirectory() {
-        return directory.resolve("snapshots");
-    }
-
-    private Path getIncrementDirectory() {
-        return directory.resolve("increments");
+    private static String getSnapshotKey(String name) {
+        return SNAPSHOT_DIRECTORY + "/" + validateName(name) + SNAPSHOT_SUFFIX;
     }
 }

@@ -16,6 +16,7 @@ import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.history.Compaction;
+import io.seqstore.storage.view.BatchView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +55,8 @@ final class ShardRestore {
         IncrementFile.readBatches(
                 repository,
                 shard,
-                batch -> Compaction.findDroppable(batch, 0, batch.getLastSeqNo(), obsoleteSeqNos::addLong));
+                batch -> Compaction.findDroppable(
+                        new BatchView(batch, new SourceReader()), 0, batch.getLastSeqNo(), obsoleteSeqNos::addLong));
         SourceReader reader = new SourceReader();
         IncrementFile.readBatches(repository, shard, batch -> {
             for (int index = 0; index < batch.getOperationCount(); index++) {

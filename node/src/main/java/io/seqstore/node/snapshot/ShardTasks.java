@@ -11,12 +11,12 @@ import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.History;
 import io.seqstore.storage.StoredOperation;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,21 +48,21 @@ final class ShardTasks {
 
     private final Peers peers;
     private final LocalCopies copies;
-    private final List<Path> allowedRoots;
+    private final BlobStores stores;
 
     /** Its queue holds at most one task per local copy and running request. */
     private final Executor executor = Executors.newFixedThreadPool(
             CONCURRENT_TASK_COUNT,
             Thread.ofPlatform().name("snapshot-", 0).daemon().factory());
 
-    ShardTasks(Peers peers, LocalCopies copies, WriteService writeService, List<Path> allowedRoots) {
+    ShardTasks(Peers peers, LocalCopies copies, WriteService writeService, BlobStores stores) {
         this.peers = peers;
         this.copies = copies;
-        this.allowedRoots = allowedRoots;
+        this.stores = stores;
         registerHandler(MessageTypes.SNAPSHOT_SHARD, task -> () -> writeIncrement(task));
         registerHandler(MessageTypes.RESTORE_SHARD, task -> () -> {
             new ShardRestore(peers, writeService, task.shardId)
-                    .restoreDocuments(Repository.open(allowedRoots, task.location), task.shard);
+                    .restoreDocuments(new Repository(stores.openStore(task.location)), task.shard);
             return task.shard;
         });
     }
@@ -116,7 +116,7 @@ final class ShardTasks {
     }
 
     private Snapshot.Shard writeIncrement(Task task) throws IOException {
-        Repository repository = Repository.open(allowedRoots, task.location);
+        Repository repository = new Repository(stores.openStore(task.location));
         LocalCopy copy = copies.getCopy(task.shardId);
         History history = copy.history();
         try (var _ = history.acquireLease(Operation.NO_SEQ_NO)) {

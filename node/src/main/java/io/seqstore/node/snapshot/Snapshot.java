@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groups the aliases and data streams of the cluster
  * @param globalEntries templates and lifecycle policies, as JSON by kind and name
+ * @param policyName the snapshot policy that took it
  */
 public record Snapshot(
         String name,
@@ -30,7 +31,8 @@ public record Snapshot(
         Outcome outcome,
         List<Index> indices,
         Map<String, IndexGroup> groups,
-        Map<String, Map<String, String>> globalEntries) {
+        Map<String, Map<String, String>> globalEntries,
+        @Nullable String policyName) {
 
     /** Only a successful snapshot can be restored. */
     public enum State {
@@ -134,7 +136,8 @@ public record Snapshot(
     }
 
     private Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {
-        return new Snapshot(name, uuid, clusterUuid, startMillis, newOutcome, newIndices, groups, globalEntries);
+        return new Snapshot(
+                name, uuid, clusterUuid, startMillis, newOutcome, newIndices, groups, globalEntries, policyName);
     }
 
     Snapshot withFailure(String reason) {

@@ -3,6 +3,7 @@ package io.seqstore.node.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -11,7 +12,6 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
-import io.seqstore.common.settings.Setting;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.EntryType;
@@ -20,13 +20,14 @@ import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.Templates;
+import io.seqstore.node.ingest.Pipeline;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.node.snapshot.blob.BlobStore;
+import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.storage.io.DirectoryLock;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -39,39 +40,43 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Registers repositories, and coordinates snapshots and restores. Its methods block until the background work has started. */
 public final class SnapshotService {
-    /** The directories within which repositories may lie. */
-    public static final Setting<List<Path>> ALLOWED_ROOTS = Setting.ofList(
-            "path.repo", "", text -> Path.of(text).toAbsolutePath().normalize());
-
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
     private static final EntryType<String> LOCATIONS = new EntryType<>("snapshot_repository", String.class);
-    private static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES =
-            List.of(Templates.COMPOSABLE, Templates.COMPONENTS, Templates.LEGACY, LifecyclePolicy.ENTRIES);
+    private static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES = List.of(
+            Templates.COMPOSABLE, Templates.COMPONENTS, Templates.LEGACY, LifecyclePolicy.ENTRIES, Pipeline.ENTRIES);
 
     private final Catalog catalog;
     private final MetadataAccess metadataAccess;
-    private final List<Path> allowedRoots;
+    private final BlobStores stores;
+    private final Counter failureCounter;
     private final ShardTasks tasks;
     private final SearchService searchService;
 
     public SnapshotService(Node node, Catalog catalog) {
         this.catalog = catalog;
         metadataAccess = catalog.getMetadataAccess();
-        allowedRoots = node.getSettings().get(ALLOWED_ROOTS);
+        stores = new BlobStores(node.getSettings());
+        failureCounter = Counter.builder()
+                .name("seqstore_snapshot_failures")
+                .help("Snapshots that this node started and that failed")
+                .register(node.getMetricsRegistry());
         searchService = node.getSearchService();
         tasks = new ShardTasks(
                 new Peers(node.getName(), node.getTransport(), node::getMetadata),
                 node.getLocalCopies(),
                 node.getWriteService(),
-                allowedRoots);
+                stores);
     }
 
     /** Runs {@code action}, reporting an I/O failure as a repository error. */
@@ -85,9 +90,13 @@ public final class SnapshotService {
         }
     }
 
-    public void registerRepository(String name, String location) {
+    /** @param verifiesAccess whether to write to the repository first, so that a wrong bucket or credential is found now */
+    public void registerRepository(String name, String location, boolean verifiesAccess) throws IOException {
         Repository.validateName(name);
-        Repository.open(allowedRoots, location);
+        BlobStore store = stores.openStore(location);
+        if (verifiesAccess) {
+            IOUtils.close(store.tryLock());
+        }
         metadataAccess.commitChanges(metadata -> List.of(LOCATIONS.createChange(metadata, name, location)));
     }
 
@@ -112,50 +121,52 @@ public final class SnapshotService {
     }
 
     public Repository openRepository(String name) {
-        return Repository.open(allowedRoots, fetchLocation(name));
+        return new Repository(stores.openStore(fetchLocation(name)));
     }
 
-    public void deleteSnapshot(Repository repository, String name) throws IOException {
+    public void deleteSnapshots(Repository repository, List<String> names) throws IOException {
         Set<String> restoredUuids = metadataAccess.fetchReportMetadata().join().getIndices().stream()
                 .map(RestoreBlock::findSource)
                 .filter(Objects::nonNull)
                 .map(RestorePlan::parseSnapshotUuid)
                 .collect(Collectors.toSet());
-        repository.deleteSnapshot(name, restoredUuids);
+        repository.deleteSnapshots(names, restoredUuids);
     }
 
     /**
-     * Starts a snapshot of the indices that {@code indexSelector} chooses from current metadata.
+     * Starts a snapshot.
      *
-     * @param verifiesReusedFiles false saves reading the earlier increments, but lets a damaged one spoil this snapshot too
+     * @param indexAuthorizer receives the name of each selected index, and throws to refuse the snapshot
      */
     public CompletableFuture<Snapshot> startSnapshot(
             Repository repository,
             String name,
-            Function<ClusterMetadata, List<IndexMetadata>> indexSelector,
-            boolean includeGlobalState,
-            boolean verifiesReusedFiles)
+            SnapshotOptions options,
+            @Nullable String policyName,
+            Consumer<String> indexAuthorizer)
             throws IOException {
         ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
+        List<String> indexNames = NameSelection.selectIndices(
+                metadata.getIndices().stream().map(IndexMetadata::name).toList(),
+                options.indices(),
+                options.ignoresUnavailable());
+        indexNames.forEach(indexAuthorizer);
         Snapshot started = describeSnapshot(
-                Repository.validateName(name), metadata, indexSelector.apply(metadata), includeGlobalState);
-        DirectoryLock lock = repository.acquireLock();
+                Repository.validateName(name), metadata, indexNames, options.includesGlobalState(), policyName);
+        BlobStore.Lock lock = repository.acquireLock();
         try {
-            List<String> earlierNames = repository.listSnapshotNames();
-            if (earlierNames.contains(name)) {
-                throw new StoreException(
-                        400, "snapshot_name_already_in_use_exception", "snapshot [" + name + "] already exists");
-            }
-            Map<ShardId, Snapshot.Shard> previousShards =
-                    findPreviousShards(repository, earlierNames, started.clusterUuid());
-            repository.writeSnapshot(started);
+            Map<ShardId, Snapshot.Shard> previousShards = findPreviousShards(repository, lock, started.clusterUuid());
+            repository.beginSnapshot(started, lock);
             return runInBackground("snapshot [" + name + "]", () -> {
                 try (lock) {
-                    return completeSnapshot(repository, started, previousShards, verifiesReusedFiles);
+                    return completeSnapshot(repository, lock, started, previousShards, options.verifiesReusedFiles());
+                } catch (IOException | RuntimeException e) {
+                    failureCounter.inc();
+                    throw e;
                 }
             });
         } catch (IOException | RuntimeException e) {
-            lock.close();
+            IOUtils.closeWhileHandlingException(lock);
             throw e;
         }
     }
@@ -192,7 +203,11 @@ public final class SnapshotService {
     }
 
     private static Snapshot describeSnapshot(
-            String name, ClusterMetadata metadata, List<IndexMetadata> indices, boolean includeGlobalState) {
+            String name,
+            ClusterMetadata metadata,
+            List<String> indexNames,
+            boolean includeGlobalState,
+            @Nullable String policyName) {
         Map<String, Map<String, String>> globalEntries = new TreeMap<>();
         if (includeGlobalState) {
             GLOBAL_ENTRY_TYPES.forEach(type -> globalEntries.put(
@@ -206,7 +221,8 @@ public final class SnapshotService {
                 metadata.getClusterUuid(),
                 FaultPoints.getWallClockMillis(),
                 new Snapshot.Outcome(Snapshot.State.IN_PROGRESS, 0, 0, null),
-                indices.stream()
+                indexNames.stream()
+                        .map(metadata::getIndex)
                         .map(RestoreBlock::requireRestored)
                         .map(index -> new Snapshot.Index(
                                 index.name(),
@@ -216,16 +232,17 @@ public final class SnapshotService {
                                 List.of()))
                         .toList(),
                 IndexGroup.ENTRIES.getValues(metadata),
-                globalEntries);
+                globalEntries,
+                policyName);
     }
 
     /** Returns what the latest snapshot of each shard holds. */
     private static Map<ShardId, Snapshot.Shard> findPreviousShards(
-            Repository repository, List<String> names, String clusterUuid) throws IOException {
+            Repository repository, BlobStore.Lock lock, String clusterUuid) throws IOException {
         Map<ShardId, Snapshot.Shard> shards = new HashMap<>();
         Map<Long, Long> startMillisByIndexId = new HashMap<>();
-        for (String name : names) {
-            Snapshot snapshot = repository.readEndedSnapshot(name);
+        for (String name : repository.listSnapshotNames()) {
+            Snapshot snapshot = repository.readEndedSnapshot(name, lock);
             for (Snapshot.Index index :
                     snapshot.clusterUuid().equals(clusterUuid) ? snapshot.indices() : List.<Snapshot.Index>of()) {
                 if (!index.shards().isEmpty()
@@ -243,6 +260,7 @@ public final class SnapshotService {
 
     private Snapshot completeSnapshot(
             Repository repository,
+            BlobStore.Lock lock,
             Snapshot started,
             Map<ShardId, Snapshot.Shard> previousShards,
             boolean verifiesReusedFiles)
@@ -266,11 +284,11 @@ public final class SnapshotService {
                     .join();
             indices = collectIndices(started, shardsByIndexId);
         } catch (RuntimeException e) {
-            repository.writeSnapshot(started.withFailure(StoreException.from(e).getReason()));
+            repository.endSnapshot(started.withFailure(StoreException.from(e).getReason()), lock);
             throw e;
         }
         Snapshot completed = started.withSuccess(indices, previousShards.values());
-        repository.writeSnapshot(completed);
+        repository.endSnapshot(completed, lock);
         return completed;
     }
 

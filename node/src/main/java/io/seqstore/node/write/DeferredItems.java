@@ -5,6 +5,8 @@ import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
+import io.seqstore.replication.primary.AliasFence;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +22,15 @@ final class DeferredItems {
 
     static @Nullable DeferredItems findIn(ShardResponse response) {
         WriteResults results = response.results();
-        if (response.isRequestFailure() || !results.hasFailures() || response.hasAliasRefusal()) {
+        if (response.isRequestFailure() || !results.hasFailures()) {
             return null;
         }
         int[] itemIndices = IntStream.range(0, results.getItemCount())
                 .filter(index -> results.getOutcome(index) == WriteOutcome.FAILED
                         && results.getFailure(index).getStatus() == 429)
                 .toArray();
-        return itemIndices.length == 0 ? null : new DeferredItems(results, itemIndices);
+        boolean aliasMoved = Arrays.stream(itemIndices).anyMatch(index -> AliasFence.isRefusal(results, index));
+        return itemIndices.length == 0 || aliasMoved ? null : new DeferredItems(results, itemIndices);
     }
 
     WriteRequest buildRequest(WriteRequest original, RequestId requestId) {

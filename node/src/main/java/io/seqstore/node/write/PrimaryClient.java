@@ -13,12 +13,14 @@ import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.TransportException;
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** Delivers write attempts to primaries, directly or over the transport, and receives those of other coordinators. */
 final class PrimaryClient {
     /** Covers a lost message. A closed connection or a new primary ends an attempt sooner. */
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+    private record TimedResult(long primaryNanos, AttemptResult result) {}
 
     private final Peers peers;
     private final WriteAdmission admission;
@@ -29,17 +31,23 @@ final class PrimaryClient {
         peers.getTransport().registerHandler(MessageTypes.WRITE, this::handleAttempt);
     }
 
-    /** {@code onResult} runs once, on any thread. {@code remainingMillis} is what is left of the client's timeout. */
+    /** {@code onResult} runs once, on any thread, and also gets the nanoseconds on the primary. {@code remainingMillis} is what is left of the client's timeout. */
     void sendAttempt(
             String nodeName,
             ShardId shardId,
             WriteRequest request,
             WriteAttempt attempt,
             long remainingMillis,
-            Consumer<AttemptResult> onResult) {
+            ObjLongConsumer<AttemptResult> onResult) {
         long timeoutMillis = Math.clamp(remainingMillis, 0, ATTEMPT_TIMEOUT.toMillis());
         if (nodeName.equals(peers.getLocalNodeName())) {
-            admission.submitAttempt(shardId, request, attempt, timeoutMillis, onResult);
+            long startNanos = System.nanoTime();
+            admission.submitAttempt(
+                    shardId,
+                    request,
+                    attempt,
+                    timeoutMillis,
+                    result -> onResult.accept(result, System.nanoTime() - startNanos));
             return;
         }
         WireWriter payload = new WireWriter().writeShardId(shardId);
@@ -47,9 +55,9 @@ final class PrimaryClient {
         attempt.writeTo(payload);
         payload.writeVarLong(timeoutMillis);
         peers.sendRequest(nodeName, Lane.DATA, MessageTypes.WRITE, payload, ATTEMPT_TIMEOUT)
-                .thenApply(AttemptResult::readFrom)
-                .exceptionally(PrimaryClient::classifyFailure)
-                .thenAccept(onResult);
+                .thenApply(reader -> new TimedResult(reader.readVarLong(), AttemptResult.readFrom(reader)))
+                .exceptionally(failure -> new TimedResult(0, classifyFailure(failure)))
+                .thenAccept(timed -> onResult.accept(timed.result, timed.primaryNanos));
     }
 
     private static AttemptResult classifyFailure(Throwable failure) {
@@ -60,6 +68,7 @@ final class PrimaryClient {
     }
 
     private void handleAttempt(InboundMessage message) {
+        long startNanos = System.nanoTime();
         WireReader reader = message.getPayload();
         admission.submitAttempt(
                 reader.readShardId(),
@@ -67,7 +76,7 @@ final class PrimaryClient {
                 WriteAttempt.readFrom(reader),
                 reader.readVarLong(),
                 result -> {
-                    WireWriter response = new WireWriter();
+                    WireWriter response = new WireWriter().writeVarLong(System.nanoTime() - startNanos);
                     result.writeTo(response);
                     message.respond(response);
                 });

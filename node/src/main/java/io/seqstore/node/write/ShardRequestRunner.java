@@ -26,7 +26,9 @@ final class ShardRequestRunner {
         this.peers = peers;
         this.primaries = primaries;
         this.metrics = metrics;
-        loop.addPoller(() -> List.copyOf(pendingRequests).forEach(PendingRequest::advanceRetry));
+        loop.addPoller(
+                () -> List.copyOf(pendingRequests).forEach(PendingRequest::advanceRetry),
+                () -> !pendingRequests.isEmpty());
     }
 
     void startRequest(
@@ -49,6 +51,9 @@ final class ShardRequestRunner {
         private final Consumer<ShardResponse> onResponse;
         private final long deadlineMillis;
         private final WriteRetry retry;
+        private int attemptCount;
+        private String lastNodeName = "";
+        private long lastPrimaryNanos;
 
         PendingRequest(
                 ShardId shardId,
@@ -72,6 +77,8 @@ final class ShardRequestRunner {
 
         @Override
         public void sendAttempt(String nodeName, WriteAttempt attempt) {
+            attemptCount++;
+            lastNodeName = nodeName;
             if (attempt.number() > 0) {
                 metrics.recordRetry();
             }
@@ -81,7 +88,8 @@ final class ShardRequestRunner {
                     request,
                     attempt,
                     deadlineMillis - ShardLoop.getMonotonicMillis(),
-                    result -> loop.execute(() -> {
+                    (result, primaryNanos) -> loop.execute(() -> {
+                        lastPrimaryNanos = primaryNanos;
                         retry.onResult(attempt, result, ShardLoop.getMonotonicMillis());
                         advanceRetry();
                     }));
@@ -89,19 +97,18 @@ final class ShardRequestRunner {
 
         @Override
         public void complete(WriteResults results) {
-            finishRequest(new ShardResponse(shardId, request.getRequestId(), results));
+            pendingRequests.remove(this);
+            load.recordResponse(results, ShardLoop.getMonotonicMillis());
+            ShardTiming timing =
+                    new ShardTiming(System.nanoTime() - startNanos, attemptCount, lastNodeName, lastPrimaryNanos);
+            metrics.recordLatency(timing.totalNanos());
+            onResponse.accept(new ShardResponse(shardId, request.getRequestId(), results, timing));
         }
 
         @Override
         public void fail(StoreException failure) {
-            finishRequest(ShardResponse.ofFailure(shardId, request.getRequestId(), request.getItemCount(), failure));
-        }
-
-        private void finishRequest(ShardResponse response) {
-            pendingRequests.remove(this);
-            load.recordResponse(response.results(), ShardLoop.getMonotonicMillis());
-            metrics.recordLatency(System.nanoTime() - startNanos);
-            onResponse.accept(response);
+            complete(ShardResponse.ofFailure(shardId, request.getRequestId(), request.getItemCount(), failure)
+                    .results());
         }
     }
 }

@@ -79,7 +79,7 @@ final class ShardWriter {
             Consumer<ShardResponse> onResponse) {
         sendUntilExecuted(shardId, index, load, request, deadlineMillis, response -> {
             // Refused items are written again, and counted then.
-            if (!response.hasAliasRefusal()) {
+            if (!response.hasAliasRefusal(request)) {
                 metrics.recordResults(request, response.results());
             }
             onResponse.accept(response);

@@ -1,230 +1,96 @@
 package io.seqstore.node.write;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.batch.WriteAction;
-import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
-import io.seqstore.node.shard.NodePressure;
-import io.seqstore.node.shard.PressureMonitor;
+import io.seqstore.node.shard.FullDisks;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
 import io.seqstore.replication.ShardHost;
+import io.seqstore.replication.flow.WriteRejection;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
-/** The primary's side of a write: it admits, delays or refuses an attempt before it takes sequence numbers. */
+/** Hands write attempts to this node's primaries, unless a disk of the shard is at its flood stage. Thread-safe. */
 final class WriteAdmission {
-    private static final int ITEM_OVERHEAD_BYTES = 64;
-    private static final int REQUEST_OVERHEAD_BYTES = 1024;
-
-    /** The delay at a full indexing backlog. It grows with the square of the backlog above the delay threshold. */
-    private static final long MAX_DELAY_MILLIS = 400;
-
     /** How often a write checks whether the copies at the flood stage have left the in-sync set. */
-    private static final long FLOOD_STAGE_POLL_MILLIS = 50;
+    private static final long FLOOD_STAGE_RETRY_MILLIS = 50;
 
-    /** About 24,000 log documents per loop. See journal/042-overload.md. */
-    private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
-
-    private static final long RESERVED_SHARD_BYTES = 256 << 10;
-
-    private final List<InFlightLimiter> limitersByLoop;
     private final ShardLoops loops;
-    private final PressureMonitor pressure;
+    private final FullDisks fullDisks;
     private final WriteMetrics metrics;
-    private final long maxAdmittedBytes;
-    private final AtomicLong admittedBytes = new AtomicLong();
 
-    WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
+    WriteAdmission(ShardLoops loops, FullDisks fullDisks, WriteMetrics metrics) {
         this.loops = loops;
-        limitersByLoop =
-                loops.getLoops().stream().map(WriteAdmission::createLimiter).toList();
-        this.pressure = pressure;
+        this.fullDisks = fullDisks;
         this.metrics = metrics;
-        this.maxAdmittedBytes = maxAdmittedBytes;
     }
 
-    /**
-     * Any thread may call this. {@code onResult} runs once, inside this call or on the shard's loop.
-     *
-     * @param timeoutMillis how long the coordinator waits for the answer. An attempt that is not admitted in half of that
-     *     time gets status 429, so that a queue never turns into an unknown outcome.
-     */
+    /** {@code onResult} runs once, on the shard's loop. The coordinator waits {@code timeoutMillis} for it. */
     void submitAttempt(
             ShardId shardId,
             WriteRequest request,
             WriteAttempt attempt,
             long timeoutMillis,
             Consumer<AttemptResult> onResult) {
-        new PendingAttempt(shardId, request, attempt, timeoutMillis / 2, onResult).reserveMemory();
+        PendingAttempt pending = new PendingAttempt(shardId, request, attempt, timeoutMillis, onResult);
+        pending.loop.execute(pending);
     }
 
-    private static InFlightLimiter createLimiter(ShardLoop loop) {
-        InFlightLimiter limiter = new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES);
-        loop.addPoller(() -> limiter.rejectExpiredWrites(ShardLoop.getMonotonicMillis()));
-        return limiter;
-    }
-
-    static long estimateBytes(WriteRequest request) {
-        long byteCount = REQUEST_OVERHEAD_BYTES
-                + (long) ITEM_OVERHEAD_BYTES * request.getItemCount()
-                + request.getSources().getStoredBytes();
-        if (!request.hasOnlyGeneratedIds() || request.hasRouting()) {
-            for (int itemIndex = 0; itemIndex < request.getItemCount(); itemIndex++) {
-                WriteItem item = request.getItem(itemIndex);
-                byteCount += requireNonNullElse(item.id(), "").length()
-                        + requireNonNullElse(item.routing(), "").length();
-            }
-        }
-        return byteCount;
-    }
-
-    private static long countUpdates(WriteRequest request) {
-        return request.hasOnlyGeneratedIds()
-                ? 0
-                : IntStream.range(0, request.getItemCount())
-                        .filter(index -> request.getItem(index).action() == WriteAction.UPDATE)
-                        .count();
-    }
-
-    private static long computeDelayMillis(int backlogPercent) {
-        double excess = Math.clamp(
-                (backlogPercent - NodePressure.DELAY_THRESHOLD_PERCENT)
-                        / (100.0 - NodePressure.DELAY_THRESHOLD_PERCENT),
-                0,
-                1);
-        return (long) (MAX_DELAY_MILLIS * excess * excess);
-    }
-
-    private final class PendingAttempt implements InFlightLimiter.Write {
+    private final class PendingAttempt implements Runnable {
         private final ShardId shardId;
         private final WriteRequest request;
         private final WriteAttempt attempt;
-        private final long maxWaitMillis;
+        private final long timeoutMillis;
         private final Consumer<AttemptResult> onResult;
         private final ShardLoop loop;
-        private final InFlightLimiter limiter;
-        private final long memoryBytes;
-        private final long inFlightBytes;
-        private final long arrivalMillis = ShardLoop.getMonotonicMillis();
-        private boolean delayed;
+        private long waitedMillis;
 
         PendingAttempt(
                 ShardId shardId,
                 WriteRequest request,
                 WriteAttempt attempt,
-                long maxWaitMillis,
+                long timeoutMillis,
                 Consumer<AttemptResult> onResult) {
             this.shardId = shardId;
             this.request = request;
             this.attempt = attempt;
-            this.maxWaitMillis = maxWaitMillis;
+            this.timeoutMillis = timeoutMillis;
             this.onResult = onResult;
             loop = loops.getLoop(shardId);
-            limiter = limitersByLoop.get(loops.getLoopIndex(shardId));
-            memoryBytes = estimateBytes(request);
-            inFlightBytes = memoryBytes + countUpdates(request) * ItemGroup.UPDATE_WEIGHT_BYTES;
         }
 
-        void reserveMemory() {
-            // One request may exceed the limit, so that every request that HTTP accepts can succeed.
-            long previousBytes = admittedBytes.getAndAdd(memoryBytes);
-            if (previousBytes < maxAdmittedBytes + (hasPriority() ? maxAdmittedBytes / 4 : 0)) {
-                loop.execute(this::checkPressure);
+        @Override
+        public void run() {
+            FullDisks.Block block = fullDisks.findBlock(shardId);
+            if (block == null) {
+                startWrite();
+            } else if (block.temporary() && waitedMillis + FLOOD_STAGE_RETRY_MILLIS < timeoutMillis / 2) {
+                waitedMillis += FLOOD_STAGE_RETRY_MILLIS;
+                loop.scheduleTask(this, FLOOD_STAGE_RETRY_MILLIS);
             } else {
-                rejectAttempt(
-                        WriteMetrics.Rejection.MEMORY,
-                        StoreException.ofOverload("the primary of shard " + shardId + " has pending_bytes="
-                                + previousBytes + ", above the limit of " + maxAdmittedBytes + "; retry later"));
+                sendResult(new AttemptResult.Rejected(new WriteRejection(
+                        WriteRejection.Kind.FLOOD_STAGE,
+                        new StoreException(429, "cluster_block_exception", block.reason()))));
             }
         }
 
-        private void checkPressure() {
-            PressureMonitor.FloodStageBlock block = pressure.findFloodStageBlock(shardId);
-            int backlogPercent = pressure.getShardPressure(shardId).backlogPercent();
-            long delayMillis =
-                    hasPriority() || (delayed && backlogPercent < 100) ? 0 : computeDelayMillis(backlogPercent);
-            if (block != null
-                    && block.temporary()
-                    && ShardLoop.getMonotonicMillis() + FLOOD_STAGE_POLL_MILLIS < getDeadlineMillis()) {
-                loop.scheduleTask(this::checkPressure, FLOOD_STAGE_POLL_MILLIS);
-            } else if (block != null) {
-                rejectAttempt(
-                        WriteMetrics.Rejection.FLOOD_STAGE,
-                        new StoreException(429, "cluster_block_exception", block.reason()));
-            } else if (delayMillis == 0) {
-                limiter.submitWrite(this);
-            } else if (ShardLoop.getMonotonicMillis() + delayMillis < getDeadlineMillis()) {
-                delayed = true;
-                loop.scheduleTask(this::checkPressure, delayMillis);
-            } else {
-                rejectAttempt(
-                        WriteMetrics.Rejection.INDEXING_BACKLOG,
-                        StoreException.ofOverload("a node of shard " + shardId + " has an indexing backlog of "
-                                + backlogPercent + "% of its limit; retry later"));
-            }
-        }
-
-        @Override
-        public ShardId getShardId() {
-            return shardId;
-        }
-
-        @Override
-        public long getInFlightBytes() {
-            return inFlightBytes;
-        }
-
-        /** A request that may have taken effect can no longer be refused, so it must not lose against new ones. */
-        @Override
-        public boolean hasPriority() {
-            return attempt.followsUncertainAttempt();
-        }
-
-        @Override
-        public long getDeadlineMillis() {
-            return arrivalMillis + maxWaitMillis;
-        }
-
-        @Override
-        public void start() {
+        private void startWrite() {
             ShardHost host;
             try {
                 host = loop.getHost();
             } catch (StoreException e) {
-                completeExecution(new AttemptResult.Rejected(e));
+                sendResult(new AttemptResult.Rejected(e));
                 return;
             }
-            host.write(shardId, request, attempt, this::completeExecution);
-        }
-
-        @Override
-        public void reject() {
-            rejectAttempt(
-                    WriteMetrics.Rejection.QUEUE_TIMEOUT,
-                    StoreException.ofOverload("the primary of shard " + shardId + " could not start the write within "
-                            + maxWaitMillis + " ms; retry later"));
-        }
-
-        private void completeExecution(AttemptResult result) {
-            loop.execute(() -> limiter.releaseBytes(shardId, inFlightBytes));
-            sendResult(result);
-        }
-
-        private void rejectAttempt(WriteMetrics.Rejection rejection, StoreException cause) {
-            metrics.recordRejection(rejection);
-            sendResult(new AttemptResult.Rejected(cause));
+            host.write(shardId, request, attempt, timeoutMillis - 2 * waitedMillis, this::sendResult);
         }
 
         private void sendResult(AttemptResult result) {
-            admittedBytes.addAndGet(-memoryBytes);
+            if (result instanceof AttemptResult.Rejected(WriteRejection rejection)) {
+                metrics.recordRejection(rejection.getKind());
+            }
             onResult.accept(result);
         }
     }

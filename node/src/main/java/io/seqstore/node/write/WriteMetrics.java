@@ -6,19 +6,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
+import io.seqstore.replication.flow.WriteRejection;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** The counters of the write path. Thread-safe. */
 final class WriteMetrics {
-    /** Why a primary refused a shard request. */
-    enum Rejection {
-        MEMORY,
-        QUEUE_TIMEOUT,
-        INDEXING_BACKLOG,
-        FLOOD_STAGE
-    }
-
     private final Counter acknowledgedItems;
     private final Counter failedItems;
     private final Counter sourceBytes;
@@ -39,7 +32,7 @@ final class WriteMetrics {
                         "write_rejections", "Shard requests that this node's primaries refused with status 429")
                 .labelNames("reason")
                 .register(registry);
-        for (Rejection rejection : Rejection.values()) {
+        for (WriteRejection.Kind rejection : WriteRejection.Kind.values()) {
             rejections.initLabelValues(getLabel(rejection));
         }
         latency = Histogram.builder()
@@ -74,11 +67,11 @@ final class WriteMetrics {
         retries.inc();
     }
 
-    void recordRejection(Rejection rejection) {
+    void recordRejection(WriteRejection.Kind rejection) {
         rejections.labelValues(getLabel(rejection)).inc();
     }
 
-    private static String getLabel(Rejection rejection) {
+    private static String getLabel(WriteRejection.Kind rejection) {
         return rejection.name().toLowerCase(Locale.ROOT);
     }
 

@@ -1,11 +1,12 @@
 package io.seqstore.node.write;
 
+import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.shard.FullDisks;
 import io.seqstore.node.shard.Peers;
-import io.seqstore.node.shard.PressureMonitor;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
 import java.time.Duration;
@@ -23,14 +24,11 @@ public final class WriteService {
     private final List<ShardWriter> writers;
     private final Map<Long, ShardSelector> selectorsByIndexId = new ConcurrentHashMap<>();
 
-    public WriteService(Peers peers, ShardLoops loops, PressureMonitor pressure, PrometheusRegistry registry) {
+    public WriteService(Peers peers, ShardLoops loops, FullDisks fullDisks, PrometheusRegistry registry) {
         this.peers = peers;
         this.loops = loops;
         metrics = new WriteMetrics(registry);
-        PrimaryClient primaries = new PrimaryClient(
-                peers,
-                new WriteAdmission(
-                        loops, pressure, metrics, Runtime.getRuntime().maxMemory() / 16));
+        PrimaryClient primaries = new PrimaryClient(peers, new WriteAdmission(loops, fullDisks, metrics));
         writers = loops.getLoops().stream()
                 .map(loop -> new ShardWriter(loop, new ShardRequestRunner(loop, peers, primaries, metrics), metrics))
                 .toList();
@@ -43,7 +41,7 @@ public final class WriteService {
      * @param timeout how long each shard request is retried
      */
     public CompletableFuture<BulkResults> executeBulk(BulkWrite bulk, Duration timeout) {
-        metrics.recordRefusedItems(bulk.getFailures().size());
+        metrics.recordRefusedItems(bulk.countErrors());
         CompletableFuture<BulkResults> results = new CompletableFuture<>();
         AtomicInteger remainingCount = new AtomicInteger(1);
         Runnable countDown = () -> {
@@ -64,6 +62,11 @@ public final class WriteService {
         }
         countDown.run();
         return results;
+    }
+
+    /** Returns the threads of the shards. A write that starts on one of them needs fewer thread changes. */
+    public EventLoopGroup getEventLoops() {
+        return peers.getTransport().getDataEventLoopGroup();
     }
 
     /** Counts a request whose items could not be parsed as one failed item. */
@@ -107,7 +110,11 @@ public final class WriteService {
                 index.indexId(), indexId -> new ShardSelector(peers.getLocalNodeName(), index));
         int shardNumber = group.getShardNumber() != ItemGroup.ANY_SHARD
                 ? group.getShardNumber()
-                : selector.selectShard(peers.getMetadata(), group.getSourceBytes(), ShardLoop.getMonotonicMillis());
+                : selector.selectShard(
+                        peers.getMetadata(),
+                        group.getItemCount(),
+                        group.getSourceBytes(),
+                        ShardLoop.getMonotonicMillis());
         ShardId shardId = new ShardId(index.indexId(), shardNumber);
         writers.get(loops.getLoopIndex(shardId))
                 .writeGroup(shardId, selector.getLoad(shardNumber), group, timeoutMillis, () -> {

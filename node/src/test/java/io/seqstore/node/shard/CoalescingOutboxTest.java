@@ -18,8 +18,7 @@ class CoalescingOutboxTest {
 
     private final List<Frame> frames = new ArrayList<>();
     private long nowMillis;
-    private final CoalescingOutbox outbox =
-            new CoalescingOutbox(this::recordFrame, () -> NodePressure.NONE, () -> nowMillis);
+    private final CoalescingOutbox outbox = new CoalescingOutbox(this::recordFrame, () -> null, () -> nowMillis);
 
     @Test
     void lazyMessagesShareTheNextFrameToTheirNodeInOrder() {
@@ -63,7 +62,7 @@ class CoalescingOutboxTest {
     private void recordFrame(String nodeName, Lane lane, WireWriter frame) {
         assertThat(lane).isEqualTo(Lane.DATA);
         WireReader reader = new WireReader(frame.toByteArray());
-        assertThat(NodePressure.readFrom(reader)).isEqualTo(NodePressure.NONE);
+        assertThat(reader.readOptionalString()).isNull();
         List<ShardMessage> messages = new ArrayList<>();
         while (reader.hasRemaining()) {
             messages.add(ShardMessage.readFrom(reader));

@@ -24,6 +24,12 @@ public final class CopyContext {
     private ShardMetadata shard;
     private IndexMetadata index;
 
+    // Every flush needs these, and the lists in the metadata are rarely in a processor cache.
+    private boolean inSync;
+    private boolean permitsWrites;
+    private boolean hasEligibleCopies;
+    private long nextLinkResignationMillis;
+
     public CopyContext(HostContext host, ShardMetadata shard, CopyStore store, CopyExecutor executor) {
         this.host = host;
         this.shard = shard;
@@ -36,6 +42,7 @@ public final class CopyContext {
         reads = new ReadQueue(host, shardId, log);
         recovery = new RecoveryTracker(host, shardId);
         absenceTimer = new AbsenceTimer(host, shard);
+        deriveFlags();
     }
 
     public void setShard(ShardMetadata newShard) {
@@ -44,6 +51,13 @@ public final class CopyContext {
         }
         shard = newShard;
         index = host.getMetadata().getIndex(newShard.shardId().indexId());
+        deriveFlags();
+    }
+
+    private void deriveFlags() {
+        inSync = shard.isInSync(getNodeName(), getIncarnation());
+        permitsWrites = shard.permitsWrites(getMinInSyncCopies());
+        hasEligibleCopies = !shard.eligibleCopies().isEmpty();
     }
 
     public void sendMessage(String nodeName, long replicaIncarnation, long sessionId, Payload payload) {
@@ -62,15 +76,15 @@ public final class CopyContext {
 
     /** Returns whether the metadata lists this copy as in sync in its present incarnation. */
     public boolean isInSync() {
-        return shard.isInSync(getNodeName(), getIncarnation());
+        return inSync;
     }
 
     public boolean permitsWrites() {
-        return shard.permitsWrites(getMinInSyncCopies());
+        return permitsWrites;
     }
 
     public boolean hasEligibleCopies() {
-        return !shard.eligibleCopies().isEmpty();
+        return hasEligibleCopies;
     }
 
     public int getMinInSyncCopies() {
@@ -82,6 +96,15 @@ public final class CopyContext {
             return 0;
         }
         return permitsWrites() ? 1 : URGENT_CATCH_UP_WEIGHT;
+    }
+
+    /** Returns true at most once per {@link Timeouts#LINK_RESIGNATION_MILLIS}, across terms. */
+    public boolean tryPermitLinkResignation() {
+        boolean permitted = getNowMillis() >= nextLinkResignationMillis;
+        if (permitted) {
+            nextLinkResignationMillis = getNowMillis() + Timeouts.LINK_RESIGNATION_MILLIS;
+        }
+        return permitted;
     }
 
     public HostContext getHost() {

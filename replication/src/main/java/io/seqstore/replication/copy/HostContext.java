@@ -1,33 +1,28 @@
 package io.seqstore.replication.copy;
 
-import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.replication.flow.FlowControl;
+import io.seqstore.replication.flow.HealthPolicy;
+import io.seqstore.replication.flow.LoadMeter;
+import io.seqstore.replication.flow.NodeLoad;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
-import io.seqstore.replication.port.PeerConditions;
-import java.util.HashSet;
-import java.util.Set;
 
 /** What the copies of one host share: ports, metadata, time and recovery budgets. */
 public final class HostContext {
-    /** A longer gap between two readings means that this process was paused, which is no evidence against a peer. */
+    /** A longer delay of a wake-up means that this process was paused, which is no evidence against a peer. */
     private static final long MAX_CLOCK_STEP_MILLIS = 250;
 
     private static final long FILE_COPY_BURST_MILLIS = 100;
 
-    /** If every link is slow, no successor is better, so resignations for impaired links are rare. */
-    private static final long LINK_RESIGNATION_INTERVAL_MILLIS = 300_000;
-
-    private final Set<ShardId> linkResignations = new HashSet<>();
-    private final Set<String> laggingNodes = new HashSet<>();
     private final HostConfig config;
     private final HostPorts ports;
-    private final SlowDiskDetector slowDiskDetector;
+    private final FlowControl flowControl;
+    private final LoadMeter loadMeter;
+    private final HealthPolicy healthPolicy = new HealthPolicy();
     private final ReplayTracker replayTracker = new ReplayTracker();
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
-    private PeerConditions peerConditions = PeerConditions.NORMAL;
-    private long linkResignationMillis = -LINK_RESIGNATION_INTERVAL_MILLIS;
     private long lastClockMillis;
     private long nowMillis;
     private long lastId;
@@ -37,7 +32,8 @@ public final class HostContext {
     public HostContext(HostConfig config, HostPorts ports) {
         this.config = config;
         this.ports = ports;
-        slowDiskDetector = new SlowDiskDetector(config.nodeName());
+        flowControl = new FlowControl(config.limits().maxQueuedWriteBytes());
+        loadMeter = new LoadMeter(ports.load()::getBacklogPercent);
         lastClockMillis = ports.clock().getMonotonicMillis();
     }
 
@@ -49,36 +45,16 @@ public final class HostContext {
         return ports;
     }
 
-    public SlowDiskDetector getSlowDiskDetector() {
-        return slowDiskDetector;
+    public FlowControl getFlowControl() {
+        return flowControl;
     }
 
-    public PeerConditions getPeerConditions() {
-        return peerConditions;
+    public NodeLoad sampleLoad() {
+        return loadMeter.sampleLoad(nowMillis);
     }
 
-    public void setPeerConditions(PeerConditions conditions) {
-        peerConditions = conditions;
-        slowDiskDetector.setOverloaded(conditions.overloaded());
-    }
-
-    public void addLaggingNode(String nodeName) {
-        laggingNodes.add(nodeName);
-    }
-
-    public Set<String> drainLaggingNodes() {
-        Set<String> nodeNames = Set.copyOf(laggingNodes);
-        laggingNodes.clear();
-        return nodeNames;
-    }
-
-    /** Returns whether the primary of {@code shardId} may resign for impaired links, which it may once per interval. */
-    public boolean tryPermitLinkResignation(ShardId shardId) {
-        if (nowMillis - linkResignationMillis >= LINK_RESIGNATION_INTERVAL_MILLIS) {
-            linkResignationMillis = nowMillis;
-            linkResignations.clear();
-        }
-        return linkResignations.add(shardId);
+    public HealthPolicy getHealthPolicy() {
+        return healthPolicy;
     }
 
     public ClusterMetadata getMetadata() {
@@ -100,15 +76,23 @@ public final class HostContext {
         return node != null && node.isAtFloodStage();
     }
 
-    /** Returns the time for which this host has been running, as of the last tick. */
+    /** Returns the time for which this host has been running, as of the last {@link #advanceTime}. */
     public long getNowMillis() {
         return nowMillis;
     }
 
-    public void advanceTime() {
+    /** @param wakeUpMillis the running time until which the host may have slept on purpose */
+    public void advanceTime(long wakeUpMillis) {
         long clockMillis = ports.clock().getMonotonicMillis();
-        nowMillis += Math.clamp(clockMillis - lastClockMillis, 0, MAX_CLOCK_STEP_MILLIS);
+        long sleepMillis = Math.max(0, wakeUpMillis - nowMillis);
+        loadMeter.recordSchedulingDelay(Math.max(0, clockMillis - lastClockMillis - sleepMillis), clockMillis);
+        nowMillis += Math.clamp(clockMillis - lastClockMillis, 0, sleepMillis + MAX_CLOCK_STEP_MILLIS);
         lastClockMillis = clockMillis;
+    }
+
+    /** Converts a running time to the monotonic clock. */
+    public long toClockMillis(long runningMillis) {
+        return lastClockMillis + runningMillis - nowMillis;
     }
 
     /** Returns an id for a barrier or a report. Ids increase throughout this incarnation. */

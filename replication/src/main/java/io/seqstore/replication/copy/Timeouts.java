@@ -25,39 +25,17 @@ public final class Timeouts {
 
     public static final long QUIET_MILLIS = 300;
 
-    /** How long a required copy may make no progress. */
-    public static final long STALL_MILLIS = 1_800;
-
-    /** A copy that is this far behind lags, and an fsync that takes this long is slow. */
-    public static final long LAG_MILLIS = 175;
-
-    /** How long the fsyncs of a lagging copy may be slow while those of its reference copy are not. */
-    public static final int SLOW_DISK_MILLIS = 1_000;
-
-    /**
-     * A copy that stays this far behind for {@link #SUSTAINED_LAG_MILLIS} is slow whatever the cause. It exceeds the time
-     * in which a saturated node works off the writes that admission lets into replication.
-     */
-    public static final long EXCESSIVE_LAG_MILLIS = 1_000;
-
-    public static final long SUSTAINED_LAG_MILLIS = 4_000;
-
     /** How long a copy may make no progress once the controller has declared its node absent. */
     public static final long ABSENT_STALL_MILLIS = 400;
-
-    /** How long a copy that was removed as slow must go without lag before it is admitted again. */
-    public static final long READMISSION_MILLIS = 1_000;
-
-    /** How long any other copy that lagged behind the live stream must go without lag, and the most that this delays it. */
-    public static final long ADMISSION_MILLIS = 300;
-
-    public static final long MAX_ADMISSION_DELAY_MILLIS = 2_000;
 
     /** How long after the start of its catch-up a copy may defer its admission for the other copies of its host. */
     public static final long ADMISSION_DEFERRAL_MILLIS = 10_000;
 
     /** How long a copy that is catching up may be silent before its session starts again. */
     public static final long SESSION_MILLIS = 10_000;
+
+    /** If every link is slow, no successor is better, so a copy resigns at most this often because all its replicas lag. */
+    public static final long LINK_RESIGNATION_MILLIS = 300_000;
 
     /** How long a handoff waits for pending writes, and how long it may hold back new ones. */
     public static final long HANDOFF_DRAIN_MILLIS = 100;

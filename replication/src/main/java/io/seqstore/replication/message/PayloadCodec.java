@@ -5,6 +5,7 @@ import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.replication.flow.NodeLoad;
 import io.seqstore.replication.message.ToPrimary.Acknowledgment;
 import io.seqstore.replication.message.ToPrimary.BarrierRequest;
 import io.seqstore.replication.message.ToPrimary.CheckpointRequest;
@@ -84,7 +85,7 @@ final class PayloadCodec {
                         reader.readBoolean(),
                         reader.readBoolean(),
                         reader.readVarInt(),
-                        new SyncTimes(reader.readVarInt(), reader.readVarInt()));
+                        new NodeLoad(reader.readVarInt(), reader.readVarInt()));
             case 34 -> new GapReport(reader.readVarLong(), RangeSet.readFrom(reader), reader.readSignedVarLong());
             case 35 -> new TermConfirmed(reader.readVarLong());
             case 36 -> new BarrierRequest(reader.readVarLong());
@@ -155,8 +156,8 @@ final class PayloadCodec {
                         .writeBoolean(acknowledgment.reconciled())
                         .writeBoolean(acknowledgment.admissionDeferred())
                         .writeVarInt(acknowledgment.windowBytes())
-                        .writeVarInt(acknowledgment.syncTimes().slowMillis())
-                        .writeVarInt(acknowledgment.syncTimes().meanMillis());
+                        .writeVarInt(acknowledgment.load().backlogPercent())
+                        .writeVarInt(acknowledgment.load().schedulingDelayMillis());
             }
             case GapReport report -> {
                 report.confirmedRanges().writeTo(writer.writeByte(34).writeVarLong(report.probeId()));

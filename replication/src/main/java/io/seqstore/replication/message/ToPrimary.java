@@ -2,6 +2,7 @@ package io.seqstore.replication.message;
 
 import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.replication.flow.NodeLoad;
 import java.util.List;
 
 /** What a replica sends. */
@@ -35,7 +36,7 @@ public sealed interface ToPrimary extends Payload {
             boolean reconciled,
             boolean admissionDeferred,
             int windowBytes,
-            SyncTimes syncTimes)
+            NodeLoad load)
             implements ToPrimary {}
 
     /** Answers a probe with every slot confirmed in this term, fsynced or not. The rest are gaps. */

@@ -4,7 +4,7 @@ package io.seqstore.replication.port;
  * The size limits of one shard host.
  *
  * @param window always {@link #WINDOW} in a server; simulations shrink it to reach a full window with few operations
- * @param maxQueuedWriteBytes per primary, for writes that wait for the window, a promotion or a handoff; excess gets 429
+ * @param maxQueuedWriteBytes for the writes that the primaries have not stamped yet; excess gets 429
  * @param catchUpBudgetBytes unacknowledged catch-up bytes that all primaries together may send to this host
  * @param chunkBytes the target size of one catch-up or file-copy message
  * @param fileCopyBytesPerSecond the rate at which this host receives files
@@ -26,6 +26,11 @@ public record ReplicationLimits(
     public static ReplicationLimits ofDefaults(long heapBytes, int hostCount) {
         int catchUpBudgetBytes = Math.clamp(heapBytes / 32, 4 * MEBIBYTE, 16 * MEBIBYTE) / hostCount;
         return new ReplicationLimits(
-                WINDOW, heapBytes / 8, catchUpBudgetBytes, MEBIBYTE / 2, 200L * MEBIBYTE / hostCount, 16_384);
+                WINDOW,
+                heapBytes / 16 / hostCount,
+                catchUpBudgetBytes,
+                MEBIBYTE / 2,
+                200L * MEBIBYTE / hostCount,
+                16_384);
     }
 }

@@ -7,8 +7,9 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
-import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.flow.CopyProgress;
+import io.seqstore.replication.flow.HealthPolicy;
 import io.seqstore.replication.log.CopyLog;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +30,7 @@ final class InSyncManager {
     private final CopyContext copy;
     private final CopyLog log;
     private final ReplicationGroup group;
-    private final ProgressMonitor ownDiskProgress = new ProgressMonitor();
+    private final CopyProgress ownProgress;
     private long inSyncVersion = -1;
     private boolean requestPending;
     private boolean releasingEligibleCopies;
@@ -39,6 +41,7 @@ final class InSyncManager {
         this.copy = copy;
         this.log = copy.getLog();
         this.group = group;
+        ownProgress = group.getFlow().getOwnCopy();
     }
 
     void applyMetadata() {
@@ -67,23 +70,20 @@ final class InSyncManager {
     }
 
     boolean isIdle() {
-        return handoffStartMillis == NO_HANDOFF && !ownDiskProgress.isBehind();
+        return handoffStartMillis == NO_HANDOFF && !ownProgress.isBehind();
     }
 
-    /** Compares the primary's disk with that of its fastest replica; it must also finish the promotion's voids. */
-    void sampleOwnDisk(long promotionSeqNo) {
+    /** The primary's own copy is expected to reach its fastest replica, and to finish the promotion's voids. */
+    void recordOwnProgress(long promotionSeqNo) {
+        long nowMillis = copy.getNowMillis();
         long expectedCheckpoint = promotionSeqNo;
-        Comparison disk = Comparison.NONE;
         for (Peer peer : group.getPeers()) {
-            if (peer.getLocalCheckpoint() > expectedCheckpoint) {
-                expectedCheckpoint = peer.getLocalCheckpoint();
-                disk = copy.getHost().getSlowDiskDetector().compareDisks(copy.getNodeName(), peer.identity.nodeName());
-            }
+            expectedCheckpoint = Math.max(expectedCheckpoint, peer.getLocalCheckpoint());
         }
-        ownDiskProgress.setDiskComparison(disk);
         long checkpoint =
                 log.isReconciled() ? log.getLocalCheckpoint() : Math.min(log.getLocalCheckpoint(), promotionSeqNo - 1);
-        ownDiskProgress.addSample(checkpoint, expectedCheckpoint, copy.getNowMillis());
+        ownProgress.recordDurableSlots(log.getDurableSlots(), copy.getHost().sampleLoad(), nowMillis);
+        ownProgress.recordCheckpoint(checkpoint, expectedCheckpoint, nowMillis);
     }
 
     void flush() {
@@ -98,27 +98,32 @@ final class InSyncManager {
         if (session == null || peer.isInSync() || peer.membership == Peer.Membership.ADMISSION_REQUESTED) {
             return;
         }
-        PeerHealth health = session.getHealth();
-        boolean unresponsive = health.isDisconnected()
-                || (peer.isRequired() ? health.isOverdue() : health.getStallMillis() >= Timeouts.STALL_MILLIS)
-                || health.getSilenceMillis(copy.getNowMillis()) > Timeouts.SESSION_MILLIS;
-        boolean stillSlow = copy.permitsWrites()
-                && (peer.removedAsSlow
-                        ? health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS
-                                || RemovalPolicy.hasImpairedLink(copy, peer)
-                        : health.shouldDelayAdmission(copy.getNowMillis()));
-        if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
-            peer.endSession(copy.getNowMillis());
-        } else if (!peer.isRequired() && session.isCaughtUp() && !stillSlow && !session.isAdmissionDeferred()) {
-            health.resetCheckpointProgress(copy.getNowMillis());
+        CopyProgress progress = session.getProgress();
+        long nowMillis = copy.getNowMillis();
+        boolean unresponsive = session.isDisconnected()
+                || (peer.isRequired() ? progress.isOverdue(nowMillis) : progress.isStalled(nowMillis))
+                || session.getSilenceMillis() > Timeouts.SESSION_MILLIS;
+        if (!group.isAdmissible(peer) || session.getFailure() != null || (session.hasReported() && unresponsive)) {
+            peer.endSession(nowMillis);
+        } else if (!peer.isRequired()
+                && session.isCaughtUp()
+                && !session.isAdmissionDeferred()
+                && !wouldDelayWrites(progress)) {
             peer.membership = Peer.Membership.ADMITTING;
             peer.admissionSeqNo = log.getMaxSeqNo();
             FaultPoints.hit("catch_up.admission_started");
         }
     }
 
+    /** A copy that lags delays no write if the shard refuses writes, or if all its replicas lag anyway. */
+    private boolean wouldDelayWrites(CopyProgress progress) {
+        return copy.permitsWrites()
+                && !progress.keepsUp(copy.getNowMillis())
+                && !matchAllReplicas(1, replica -> replica.getProgress().isPersistentlyLagging(copy.getNowMillis()));
+    }
+
     private void requestMembershipChanges() {
-        Map<Peer, RemovalPolicy.Cause> removals = selectRemovals();
+        Map<Peer, RemovalCause> removals = selectRemovals();
         List<InSyncCopy> admissions = new ArrayList<>();
         for (Peer peer : group.getPeers()) {
             if (peer.membership == Peer.Membership.ADMITTING && peer.hasReached(peer.admissionSeqNo)) {
@@ -139,8 +144,6 @@ final class InSyncManager {
         members.addAll(admissions);
         removals.forEach((peer, cause) -> {
             members.remove(peer.identity);
-            peer.removedAsSlow = RemovalPolicy.hasImpairedLink(copy, peer)
-                    || (peer.session != null && peer.session.getHealth().isOverdue());
             LOG.info(
                     "shard {} removes {} from the in-sync set in term {} ({}): localCheckpoint={}, maxSeqNo={}",
                     copy.getShardId(),
@@ -186,19 +189,19 @@ final class InSyncManager {
     private boolean canAcknowledge(Peer peer) {
         PeerSession session = peer.session;
         return session != null
-                && (RemovalPolicy.findRemovalCause(copy, peer, session.getHealth()) == null
-                        || (group.isReconciled(peer) && !session.getHealth().isDisconnected()));
+                && (RemovalCause.findCause(copy, peer, session) == null
+                        || (group.isReconciled(peer) && !session.isDisconnected()));
     }
 
-    private Map<Peer, RemovalPolicy.Cause> selectRemovals() {
-        Map<Peer, RemovalPolicy.Cause> removals = new LinkedHashMap<>();
+    private Map<Peer, RemovalCause> selectRemovals() {
+        Map<Peer, RemovalCause> removals = new LinkedHashMap<>();
         int responsiveCount = 1;
         for (Peer peer : group.getPeers()) {
             if (peer.isInSync() && peer.session != null) {
-                RemovalPolicy.Cause cause = RemovalPolicy.findRemovalCause(copy, peer, peer.session.getHealth());
+                RemovalCause cause = RemovalCause.findCause(copy, peer, peer.session);
                 if (cause != null) {
                     removals.put(peer, cause);
-                } else if (peer.session.getHealth().isResponsive(copy.getNowMillis())) {
+                } else if (peer.session.getProgress().keepsUp(copy.getNowMillis())) {
                     responsiveCount++;
                 }
             }
@@ -225,13 +228,14 @@ final class InSyncManager {
         } else if (copy.getHost().isAtFloodStage(copy.getNodeName())
                 && countAdmissibleReplicas() >= copy.getMinInSyncCopies()) {
             resignToFastestReplica(true, "its disk is at the flood stage");
-        } else if (ownDiskProgress.isOverdue() || isCutOff()) {
-            resignToFastestReplica(
-                    true, ownDiskProgress.isOverdue() ? "its disk is slow" : "it is cut off from its replicas");
-        } else if (RemovalPolicy.areAllLinksImpaired(copy)
-                && copy.getHost().tryPermitLinkResignation(copy.getShardId())) {
+        } else if (ownProgress.isOverdue(nowMillis)) {
+            resignToFastestReplica(true, "its disk is slow");
+        } else if (isCutOff()) {
+            resignToFastestReplica(true, "it is cut off from its replicas");
+        } else if (matchAllReplicas(2, replica -> replica.getProgress().isPersistentlyLagging(nowMillis))
+                && copy.tryPermitLinkResignation()) {
             // Only the successor can tell whether its own links are any faster.
-            resignToFastestReplica(false, "its links are impaired");
+            resignToFastestReplica(false, "all its replicas lag");
         }
         return requestPending;
     }
@@ -245,19 +249,24 @@ final class InSyncManager {
 
     /** Returns whether every in-sync replica is silent, and removing them all would leave too few copies. */
     private boolean isCutOff() {
-        int silentCount = 0;
+        return matchAllReplicas(
+                copy.getMinInSyncCopies() > 1 ? 1 : 2,
+                replica -> replica.getProgress().isOverdue(copy.getNowMillis())
+                        && replica.getSilenceMillis() >= HealthPolicy.STALL_MILLIS / 2);
+    }
+
+    /** Returns whether at least {@code minCount} replicas are in sync, and all of them meet {@code condition}. */
+    private boolean matchAllReplicas(int minCount, Predicate<PeerSession> condition) {
+        int count = 0;
         for (Peer peer : group.getPeers()) {
             if (peer.isInSync()) {
-                PeerHealth health = peer.session == null ? null : peer.session.getHealth();
-                if (health == null
-                        || !health.isOverdue()
-                        || health.getSilenceMillis(copy.getNowMillis()) < Timeouts.STALL_MILLIS / 2) {
+                if (peer.session == null || !condition.test(peer.session)) {
                     return false;
                 }
-                silentCount++;
+                count++;
             }
         }
-        return silentCount > 1 || (silentCount == 1 && copy.getMinInSyncCopies() > 1);
+        return count >= minCount;
     }
 
     /** With {@code leaveSet}, this copy leaves in the same step if enough remain, so the successor need not wait for it. */

@@ -22,9 +22,6 @@ final class Peer {
     /** The copy's persisted global checkpoint, or the inherited retention floor until it reports one. */
     long retainedSeqNo;
 
-    /** The copy was removed for being slow, so it must keep up with the live stream before it is required again. */
-    boolean removedAsSlow;
-
     /** The copy's files must be replaced, which may happen only while it is no candidate. */
     boolean needsRebuild;
 

@@ -5,10 +5,11 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.copy.CopyContext;
-import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ResendTimer;
-import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.flow.CopyProgress;
+import io.seqstore.replication.flow.HealthPolicy;
+import io.seqstore.replication.flow.ShardFlow;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
@@ -31,7 +32,7 @@ final class PeerSession implements HistoryStream.Target {
     private final long promotionSeqNo;
     private final LongSupplier idAllocator;
     private final String reason;
-    private final PeerHealth health;
+    private final CopyProgress progress;
     private final RangeSet durableSlots = new RangeSet();
     private final ResendTimer resendTimer = new ResendTimer();
     private final ResendTimer confirmationTimer = new ResendTimer();
@@ -43,6 +44,11 @@ final class PeerSession implements HistoryStream.Target {
     private boolean reconciled;
     private boolean admissionDeferred;
     private int windowBytes;
+    private boolean disconnected;
+    private long lastMessageMillis;
+
+    /** Why the session cannot continue. */
+    private @Nullable String failure;
 
     /** The primary's {@code maxSeqNo} when the copy joined the live stream. */
     private long liveAfterSeqNo = Long.MAX_VALUE;
@@ -60,12 +66,15 @@ final class PeerSession implements HistoryStream.Target {
     private long sentRound;
     private long confirmedRound;
     private long quietSinceMillis;
+    private long lastBatchMillis = -Timeouts.LAZY_SEND_MILLIS;
+    private long batchIntervalMillis = Long.MAX_VALUE;
     private long probeId;
 
     /** What had been sent when the unanswered probe was first sent, or null if there is no such probe. */
     private @Nullable RangeSet probedSlots;
 
-    PeerSession(CopyContext copy, Peer peer, long promotionSeqNo, LongSupplier idAllocator, String reason) {
+    PeerSession(
+            CopyContext copy, ShardFlow flow, Peer peer, long promotionSeqNo, LongSupplier idAllocator, String reason) {
         this.copy = copy;
         this.log = copy.getLog();
         this.peer = peer;
@@ -73,15 +82,33 @@ final class PeerSession implements HistoryStream.Target {
         this.idAllocator = idAllocator;
         id = idAllocator.getAsLong();
         this.reason = reason;
-        health = new PeerHealth(copy.getNowMillis());
+        progress = flow.addCopy(peer.identity.nodeName(), peer.identity.incarnation(), peer::isRequired);
+        lastMessageMillis = copy.getNowMillis();
     }
 
     long getId() {
         return id;
     }
 
-    PeerHealth getHealth() {
-        return health;
+    CopyProgress getProgress() {
+        return progress;
+    }
+
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    boolean isDisconnected() {
+        return disconnected;
+    }
+
+    void markDisconnected() {
+        disconnected = true;
+    }
+
+    long getSilenceMillis() {
+        return copy.getNowMillis() - lastMessageMillis;
     }
 
     RangeSet getDurableSlots() {
@@ -125,7 +152,8 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     void onMessage(ToPrimary payload) {
-        health.onMessage(copy.getNowMillis());
+        lastMessageMillis = copy.getNowMillis();
+        disconnected = false;
         switch (payload) {
             case ToPrimary.Report report -> onReport(report);
             case ToPrimary.Acknowledgment acknowledgment -> onAcknowledgment(acknowledgment);
@@ -138,7 +166,7 @@ final class PeerSession implements HistoryStream.Target {
             }
             case ToPrimary.CopyFailed failed -> {
                 peer.needsRebuild |= failed.corrupt() && peer.isCandidate(copy.getShard());
-                health.markFailed("the copy failed: " + failed.reason());
+                failure = "the copy failed: " + failed.reason();
             }
             case ToPrimary.BarrierRequest _, ToPrimary.CheckpointRequest _, ToPrimary.TailResponse _ -> {}
         }
@@ -147,6 +175,7 @@ final class PeerSession implements HistoryStream.Target {
     /** Notes that reads on the copy pass their barrier now, and may select any slot that it has been sent. */
     void onBarrierPassed() {
         readSeqNo = log.getMaxSeqNo();
+        announceCheckpoint();
     }
 
     boolean isConfirmingTerm() {
@@ -160,6 +189,8 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     void replicateBatch(ToReplica.Replicate replicate) {
+        batchIntervalMillis = copy.getNowMillis() - lastBatchMillis;
+        lastBatchMillis = copy.getNowMillis();
         if (durableSlots.getCheckpoint() + 1 == replicate.fromSeqNo()) {
             quietSinceMillis = copy.getNowMillis();
         }
@@ -174,6 +205,7 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     void flush() {
+        recordProgress();
         if (stream == null) {
             if (snapshotSender != null) {
                 snapshotSender.sendOfferIfDue();
@@ -189,7 +221,7 @@ final class PeerSession implements HistoryStream.Target {
             }
             return;
         }
-        if (health.getFailure() == null) {
+        if (failure == null) {
             stream.sendWithinWindow(durableSlots, windowBytes);
         }
         catchUpInTransit &= stream.hasUnacknowledgedRanges();
@@ -197,33 +229,37 @@ final class PeerSession implements HistoryStream.Target {
                 && (peer.isRequired()
                         || stream.countUnsentSlots() <= copy.getLimits().window() / 4)) {
             liveAfterSeqNo = log.getMaxSeqNo();
+            progress.joinLiveStream();
             FaultPoints.hit(peer.isRequired() ? "reconciliation.report_received" : "catch_up.joined_live_stream");
         }
-        if (isLive() && announcedGlobalCheckpoint < log.getGlobalCheckpoint()) {
-            boolean lazy = peer.isInSync() && announcedGlobalCheckpoint >= Math.max(readSeqNo, promotionSeqNo);
+        announceCheckpoint();
+    }
+
+    /** While batches follow each other closely, the next one carries the checkpoint, or else the probe does. */
+    private void announceCheckpoint() {
+        if (!isLive() || announcedGlobalCheckpoint >= log.getGlobalCheckpoint()) {
+            return;
+        }
+        boolean lazy = peer.isInSync() && announcedGlobalCheckpoint >= Math.max(readSeqNo, promotionSeqNo);
+        if (!lazy || batchIntervalMillis >= Timeouts.LAZY_SEND_MILLIS) {
             announcedGlobalCheckpoint = log.getGlobalCheckpoint();
             ToReplica announcement = new ToReplica.Checkpoint(announcedGlobalCheckpoint, log.getRetentionFloor());
             copy.sendMessage(peer.identity.nodeName(), peer.identity.incarnation(), id, announcement, lazy);
         }
     }
 
-    /** Samples progress, and sends the repetitions and the probe that are due. */
+    private void recordProgress() {
+        long checkpoint = stream == null ? -2 : getLocalCheckpoint();
+        progress.recordCheckpoint(
+                checkpoint, peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint, copy.getNowMillis());
+        progress.recordConfirmation(confirmedRound, sentRound, copy.getNowMillis());
+    }
+
+    /** Sends the repetitions and the probe that are due. */
     void tick() {
         long nowMillis = copy.getNowMillis();
-        // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
-        long checkpoint = stream == null ? -2 : getLocalCheckpoint();
-        HostContext host = copy.getHost();
-        Comparison disk = host.getSlowDiskDetector().compareDisks(peer.identity.nodeName(), copy.getNodeName());
-        health.setDiskComparison(disk, nowMillis);
-        health.setConfirmationTolerance(host.getPeerConditions().overloaded() ? disk.toleranceMillis() : 0);
-        health.addSample(
-                checkpoint,
-                peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint,
-                confirmedRound,
-                sentRound,
-                nowMillis);
-        if (health.isLagging() || (!reported && health.getSilenceMillis(nowMillis) > Timeouts.STALL_MILLIS)) {
-            host.addLaggingNode(peer.identity.nodeName());
+        if (progress.isLagging(nowMillis) || (!reported && getSilenceMillis() > HealthPolicy.STALL_MILLIS)) {
+            copy.getHost().getPorts().load().onPeerLagging(peer.identity.nodeName());
         }
         if (isConfirmingTerm() && confirmationTimer.tryFire(nowMillis)) {
             sendMessage(new ToReplica.ConfirmTerm(sentRound));
@@ -232,7 +268,7 @@ final class PeerSession implements HistoryStream.Target {
             return;
         }
         if (probedSlots == null) {
-            if (nowMillis < computeProbeMillis(checkpoint)) {
+            if (nowMillis < computeProbeMillis()) {
                 return;
             }
             probeId++;
@@ -244,11 +280,11 @@ final class PeerSession implements HistoryStream.Target {
         sendMessage(new ToReplica.Probe(probeId, log.getGlobalCheckpoint(), log.getRetentionFloor(), catchUpInTransit));
     }
 
-    private long computeProbeMillis(long checkpoint) {
-        if (checkpoint < log.getMaxSeqNo()) {
+    private long computeProbeMillis() {
+        if (getLocalCheckpoint() < log.getMaxSeqNo()) {
             return quietSinceMillis + Timeouts.GAP_PROBE_MILLIS;
         }
-        if (!peer.isInSync() || health.isDisconnected()) {
+        if (!peer.isInSync() || disconnected) {
             return quietSinceMillis + Timeouts.LAZY_PERSIST_MILLIS; // An admission or a removal waits for the answer.
         }
         return Math.ceilDiv(quietSinceMillis + Timeouts.QUIET_MILLIS, Timeouts.PROBE_INTERVAL_MILLIS)
@@ -264,14 +300,14 @@ final class PeerSession implements HistoryStream.Target {
 
     /** Returns whether at most the probe of a quiet copy remains to be sent. */
     boolean isQuiet() {
-        return peer.isInSync() && hasNothingOutstanding() && !health.isBehind();
+        return peer.isInSync() && hasNothingOutstanding() && !progress.isBehind();
     }
 
     private boolean hasNothingOutstanding() {
         return stream != null
                 && probedSlots == null
                 && !isConfirmingTerm()
-                && !health.isDisconnected()
+                && !disconnected
                 && !admissionDeferred
                 && getLocalCheckpoint() >= log.getMaxSeqNo();
     }
@@ -281,6 +317,11 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     void close() {
+        progress.close();
+        closeTransfers();
+    }
+
+    private void closeTransfers() {
         if (stream != null) {
             stream.close();
         }
@@ -300,16 +341,16 @@ final class PeerSession implements HistoryStream.Target {
 
     @Override
     public void onHistoryGone(long seqNo) {
-        health.markFailed("history at seqNo=" + seqNo + " was compacted");
+        failure = "history at seqNo=" + seqNo + " was compacted";
     }
 
     @Override
-    public void onReadFailure(Exception failure) {
-        if (failure instanceof CorruptDataException corruption) {
+    public void onReadFailure(Exception cause) {
+        if (cause instanceof CorruptDataException corruption) {
             throw corruption;
         }
-        LOG.warn("shard {} cannot read history for {}", copy.getShardId(), peer.identity.nodeName(), failure);
-        health.markFailed("the primary cannot read its history: " + failure);
+        LOG.warn("shard {} cannot read history for {}", copy.getShardId(), peer.identity.nodeName(), cause);
+        failure = "the primary cannot read its history: " + cause;
     }
 
     private void onReport(ToPrimary.Report report) {
@@ -329,7 +370,7 @@ final class PeerSession implements HistoryStream.Target {
                     + " is below compacted history, which ends at seqNo=" + unreplayableSeqNo);
         } else if (snapshotSender != null) {
             // The installation discarded the copy's tail. A new id invalidates delayed acknowledgments of that tail.
-            close();
+            closeTransfers();
             id = idAllocator.getAsLong();
             resendTimer.restart(copy.getNowMillis());
         } else {
@@ -341,15 +382,15 @@ final class PeerSession implements HistoryStream.Target {
         if (peer.isCandidate(copy.getShard())) {
             // A file copy discards the tail, which a candidate for promotion must never do.
             peer.needsRebuild = true;
-            health.markFailed(fileCopyReason);
+            failure = fileCopyReason;
         } else if (snapshotSender == null) {
             peer.retainedSeqNo = -1;
             snapshotSender = new SnapshotSender(copy, fileCopyReason, this::sendMessage, this::onReadFailure);
             quietSinceMillis = copy.getNowMillis();
-        } else if (copy.getNowMillis() - quietSinceMillis > Timeouts.STALL_MILLIS) {
+        } else if (copy.getNowMillis() - quietSinceMillis > HealthPolicy.STALL_MILLIS) {
             // Too late for a duplicate of the first report: a compaction that was already running overtook the
             // snapshot.
-            health.markFailed(fileCopyReason);
+            failure = fileCopyReason;
         }
     }
 
@@ -373,7 +414,8 @@ final class PeerSession implements HistoryStream.Target {
         reconciled |= acknowledgment.reconciled();
         admissionDeferred = acknowledgment.admissionDeferred();
         windowBytes = acknowledgment.windowBytes();
-        copy.getHost().getSlowDiskDetector().setSyncTimes(peer.identity.nodeName(), acknowledgment.syncTimes());
+        progress.setLinkImpaired(copy.getHost().getPorts().load().isLinkImpaired(peer.identity.nodeName()));
+        progress.recordDurableSlots(durableSlots, acknowledgment.load(), copy.getNowMillis());
         if (durableSlots.getCheckpoint() > previousCheckpoint) {
             quietSinceMillis = copy.getNowMillis();
         }

@@ -74,8 +74,9 @@ public final class PrimaryRole implements Role {
         inSyncManager.applyMetadata();
     }
 
-    public void enqueueWrite(WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback) {
-        writes.enqueueWrite(request, attempt, callback);
+    public void enqueueWrite(
+            WriteRequest request, WriteAttempt attempt, long timeoutMillis, Consumer<AttemptResult> callback) {
+        writes.enqueueWrite(request, attempt, timeoutMillis, callback);
     }
 
     /** Returns a node whose stable history contradicts this primary's, which must then be closed before its next flush. */
@@ -86,7 +87,7 @@ public final class PrimaryRole implements Role {
     public void onPeerDisconnected(String nodeName) {
         Peer peer = group.findPeer(nodeName);
         if (peer != null && peer.session != null) {
-            peer.session.getHealth().markDisconnected();
+            peer.session.markDisconnected();
         }
     }
 
@@ -127,6 +128,7 @@ public final class PrimaryRole implements Role {
 
     @Override
     public void flush() {
+        inSyncManager.recordOwnProgress(promotionSeqNo);
         advanceStage();
         copy.getReads().setCheckpointFrozen(copy.hasEligibleCopies());
         if (stage != Stage.PERSISTING_TERM) {
@@ -156,8 +158,7 @@ public final class PrimaryRole implements Role {
                 peer.session.tick();
             }
         }
-        inSyncManager.sampleOwnDisk(promotionSeqNo);
-
+        writes.rejectWritesWithoutCredit();
         writes.failWritesDueBy(nowMillis, "no answer from all required copies within " + Timeouts.WRITE_MILLIS + " ms");
     }
 
@@ -184,6 +185,7 @@ public final class PrimaryRole implements Role {
         writes.failWritesDueBy(Long.MAX_VALUE, reason);
         copy.getReads().setCheckpointFrozen(false);
         group.getPeers().forEach(Peer::closeSession);
+        group.getFlow().close();
     }
 
     private void advanceStage() {

@@ -6,6 +6,7 @@ import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.flow.ShardFlow;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The primary's peers, kept in step with the metadata, and what holds for its required set as a whole. */
 final class ReplicationGroup {
     private final CopyContext copy;
+    private final ShardFlow flow;
     private final long promotionSeqNo;
     private List<Peer> peers = List.of();
     private long lastSessionId;
@@ -20,7 +22,17 @@ final class ReplicationGroup {
     /** {@code promotionSeqNo} is the end of the promotion's voids. */
     ReplicationGroup(CopyContext copy, long promotionSeqNo) {
         this.copy = copy;
+        flow = new ShardFlow(
+                copy.getHost().getFlowControl(),
+                copy.getHost().getHealthPolicy(),
+                copy.getShardId().indexId(),
+                copy.getNodeName(),
+                () -> copy.getExecutor().runAndFlush(() -> {}));
         this.promotionSeqNo = promotionSeqNo;
+    }
+
+    ShardFlow getFlow() {
+        return flow;
     }
 
     List<Peer> getPeers() {
@@ -79,6 +91,7 @@ final class ReplicationGroup {
                 String resyncReason = term == 1 ? "new shard" : "resync after the promotion in term " + term;
                 peer.session = new PeerSession(
                         copy,
+                        flow,
                         peer,
                         promotionSeqNo,
                         () -> ++lastSessionId,
@@ -149,7 +162,7 @@ final class ReplicationGroup {
         for (Peer peer : peers) {
             if (peer.session == null
                     ? needsSession(peer)
-                    : !peer.session.isSettled() || peer.session.getHealth().isBehind()) {
+                    : !peer.session.isSettled() || peer.session.getProgress().isBehind()) {
                 return false;
             }
         }

@@ -10,9 +10,9 @@ import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.ReplicationLimits;
+import io.seqstore.replication.primary.WriteQueue.QueuedWrite;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -23,15 +23,12 @@ import java.util.function.Consumer;
 
 /** The writes of a primary: queued until the window admits them, stamped and sent, then answered. */
 final class WritePipeline {
-    /** What a queued item is assumed to occupy besides its source. */
-    private static final long ITEM_OVERHEAD_BYTES = 16;
-
     private final CopyContext copy;
     private final CopyLog log;
     private final ReplicationGroup group;
     private final TermConfirmation confirmation;
     private final RetryGuard retryGuard;
-    private final ArrayDeque<QueuedWrite> queuedWrites = new ArrayDeque<>();
+    private final WriteQueue queuedWrites;
 
     /** Writes whose items all stored an operation, by first sequence number. */
     private final NavigableMap<Long, PendingWrite> awaitingReplication = new TreeMap<>();
@@ -39,7 +36,6 @@ final class WritePipeline {
     /** Writes with a result that stores nothing. They wait for a barrier and for the global checkpoint. */
     private final List<PendingWrite> awaitingBarrier = new ArrayList<>();
 
-    private long queuedBytes;
     private long highestAcknowledgedSeqNo;
 
     /**
@@ -47,13 +43,6 @@ final class WritePipeline {
      * pending, so nothing more is stamped until it is stable.
      */
     private long abandonedSeqNo = -1;
-
-    private record QueuedWrite(
-            WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback, long deadlineMillis) {
-        long estimateBytes() {
-            return request.getSources().getStoredBytes() + ITEM_OVERHEAD_BYTES * request.getItemCount();
-        }
-    }
 
     private record PendingWrite(
             WriteResults results, long lastSeqNo, long round, Consumer<AttemptResult> callback, long deadlineMillis) {}
@@ -64,6 +53,7 @@ final class WritePipeline {
         this.log = copy.getLog();
         this.group = group;
         this.confirmation = confirmation;
+        queuedWrites = new WriteQueue(copy, group.getFlow());
         retryGuard = new RetryGuard(log, copy.getLimits().maxTrackedRetryCount());
         highestAcknowledgedSeqNo = log.getMaxSeqNo();
     }
@@ -73,36 +63,37 @@ final class WritePipeline {
         return Math.max(highestAcknowledgedSeqNo, log.getGlobalCheckpoint());
     }
 
-    void enqueueWrite(WriteRequest request, WriteAttempt attempt, Consumer<AttemptResult> callback) {
+    void enqueueWrite(
+            WriteRequest request, WriteAttempt attempt, long timeoutMillis, Consumer<AttemptResult> callback) {
         ReplicationLimits limits = copy.getLimits();
         if (request.getItemCount() < 1 || request.getItemCount() > limits.window()) {
             callback.accept(new AttemptResult.Rejected(StoreException.ofIllegalArgument(
                     "itemCount=" + request.getItemCount() + " is outside 1.." + limits.window())));
-        } else if (queuedBytes >= limits.maxQueuedWriteBytes()) {
-            callback.accept(new AttemptResult.Rejected(StoreException.ofOverload("shard " + copy.getShardId()
-                    + " has queuedBytes=" + queuedBytes + ", limit " + limits.maxQueuedWriteBytes())));
         } else {
-            QueuedWrite write =
-                    new QueuedWrite(request, attempt, callback, copy.getNowMillis() + Timeouts.WRITE_MILLIS);
-            queuedWrites.add(write);
-            queuedBytes += write.estimateBytes();
+            queuedWrites.addWrite(request, attempt, timeoutMillis, callback);
         }
+    }
+
+    void rejectWritesWithoutCredit() {
+        queuedWrites.rejectWritesWithoutCredit();
     }
 
     void executeQueuedWrites() {
         while (!queuedWrites.isEmpty() && copy.permitsWrites() && abandonedSeqNo <= log.getGlobalCheckpoint()) {
             QueuedWrite write = queuedWrites.getFirst();
             if (log.getMaxSeqNo() + write.request().getItemCount()
-                    > log.getGlobalCheckpoint() + copy.getLimits().window()) {
+                            > log.getGlobalCheckpoint() + copy.getLimits().window()
+                    || !queuedWrites.tryStartFirst()) {
                 return;
             }
             if (retryGuard.registerAttempt(write.request().getRequestId(), write.attempt())) {
                 // The write stays queued during resolution, so that it gets an answer if the copy fails there.
                 Resolution resolution =
                         VersionResolver.resolveRequest(copy, retryGuard, write.request(), write.attempt());
-                executeWrite(dequeueWrite(), resolution);
+                executeWrite(queuedWrites.removeFirst(), resolution);
             } else {
-                dequeueWrite()
+                queuedWrites
+                        .removeFirst()
                         .callback()
                         .accept(new AttemptResult.Rejected(createFailure("a later attempt arrived first")));
             }
@@ -135,9 +126,7 @@ final class WritePipeline {
 
     /** Rejects the queued writes, and abandons the stamped ones, whose deadline is at or before {@code millis}. */
     void failWritesDueBy(long millis, String reason) {
-        while (!queuedWrites.isEmpty() && queuedWrites.getFirst().deadlineMillis() <= millis) {
-            dequeueWrite().callback().accept(new AttemptResult.Rejected(createFailure(reason)));
-        }
+        queuedWrites.rejectWritesDueBy(millis, () -> createFailure(reason));
         abandonWrites(awaitingReplication.values(), millis, reason);
         abandonWrites(awaitingBarrier, millis, reason);
     }
@@ -148,20 +137,26 @@ final class WritePipeline {
 
     private void executeWrite(QueuedWrite write, Resolution resolution) {
         Batch batch = resolution.batch();
+        long deadlineMillis = copy.getNowMillis() + Timeouts.WRITE_MILLIS;
         if (batch == null || resolution.isRead()) {
             awaitingBarrier.add(new PendingWrite(
                     resolution.results(),
                     resolution.observedSeqNo(),
                     confirmation.getNextRound(),
                     write.callback(),
-                    write.deadlineMillis()));
+                    deadlineMillis));
         } else {
             awaitingReplication.put(
                     batch.getFirstSeqNo(),
-                    new PendingWrite(
-                            resolution.results(), batch.getLastSeqNo(), 0, write.callback(), write.deadlineMillis()));
+                    new PendingWrite(resolution.results(), batch.getLastSeqNo(), 0, write.callback(), deadlineMillis));
         }
         if (batch != null) {
+            group.getFlow()
+                    .recordBatch(
+                            batch.getLastSeqNo(),
+                            batch.getEncodedLength()
+                                    + (long) WriteQueue.ITEM_OVERHEAD_BYTES * batch.getOperationCount(),
+                            copy.getNowMillis());
             ToReplica.Replicate replicate = new ToReplica.Replicate(
                     ToReplica.Delivery.LIVE,
                     log.getGlobalCheckpoint(),
@@ -212,12 +207,6 @@ final class WritePipeline {
             abandonedSeqNo = Math.max(abandonedSeqNo, write.lastSeqNo());
             write.callback().accept(new AttemptResult.Uncertain(createFailure(reason)));
         }
-    }
-
-    private QueuedWrite dequeueWrite() {
-        QueuedWrite write = queuedWrites.remove();
-        queuedBytes -= write.estimateBytes();
-        return write;
     }
 
     private StoreException createFailure(String reason) {

@@ -7,10 +7,10 @@ import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.ReplayTracker;
 import io.seqstore.replication.copy.Role;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.flow.NodeLoad;
 import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
-import io.seqstore.replication.message.SyncTimes;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import org.jspecify.annotations.Nullable;
@@ -300,9 +300,9 @@ public final class ReplicaRole implements Role {
             current.acknowledgedPersistedCheckpoint = persistedCheckpoint;
             current.acknowledgedReconciled = log.isReconciled();
             current.admissionDeferred = admissionDeferred;
-            SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(copy.getNodeName());
+            NodeLoad load = copy.getHost().sampleLoad();
             ToPrimary acknowledgment = new ToPrimary.Acknowledgment(
-                    newSlots, persistedCheckpoint, log.isReconciled(), admissionDeferred, getWindowBytes(), syncTimes);
+                    newSlots, persistedCheckpoint, log.isReconciled(), admissionDeferred, getWindowBytes(), load);
             boolean lazy = !urgent && copy.isInSync();
             copy.sendMessage(current.primaryNode, copy.getIncarnation(), current.id, acknowledgment, lazy);
         }

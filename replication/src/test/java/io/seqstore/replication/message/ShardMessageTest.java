@@ -9,6 +9,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.TestBatches;
+import io.seqstore.replication.flow.NodeLoad;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -86,7 +87,7 @@ class ShardMessageTest {
                         random.nextBoolean(),
                         random.nextBoolean(),
                         count,
-                        new SyncTimes(count / 2, count / 3)),
+                        new NodeLoad(count / 2, count / 3)),
                 new ToPrimary.GapReport(first, ranges, floor),
                 new ToPrimary.TermConfirmed(first),
                 new ToPrimary.BarrierRequest(first),

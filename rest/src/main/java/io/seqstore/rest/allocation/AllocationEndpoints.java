@@ -20,6 +20,7 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -160,24 +161,24 @@ public final class AllocationEndpoints {
         if (nodeNames.isEmpty()) {
             throw StoreException.ofIllegalArgument("one of the parameters [nodes] and [rack] is required");
         }
-        List<ShardMetadata> blockingShards = AllocationExplainer.findShardsBlockingStop(metadata, nodeNames);
+        List<String> obstacles = metadata.getShards().stream()
+                .map(shard -> AllocationExplainer.findStopObstacle(metadata, shard, nodeNames))
+                .filter(Objects::nonNull)
+                .toList();
         long remainingVoterCount = voters.stream()
                 .map(voter -> metadata.findNode(voter.name()))
                 .filter(node -> node != null && node.isLive() && !nodeNames.contains(node.name()))
                 .count();
         boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
-        ObjectNode body = Json.MAPPER.createObjectNode().put("safe", keepsQuorum && blockingShards.isEmpty());
+        ObjectNode body = Json.MAPPER.createObjectNode().put("safe", keepsQuorum && obstacles.isEmpty());
         nodeNames.forEach(body.putArray("nodes")::add);
         ArrayNode reasons = body.put("keeps_controller_quorum", keepsQuorum)
-                .put("blocking_shard_count", blockingShards.size())
+                .put("blocking_shard_count", obstacles.size())
                 .putArray("reasons");
         if (!keepsQuorum) {
             reasons.add("only " + remainingVoterCount + " of " + voters.size() + " controllers would remain");
         }
-        blockingShards.stream()
-                .limit(MAX_LISTED_SHARDS)
-                .forEach(shard -> reasons.add(
-                        metadata.describeShard(shard.shardId()) + " would have fewer than index.min_in_sync_copies"));
+        obstacles.stream().limit(MAX_LISTED_SHARDS).forEach(reasons::add);
         return body;
     }
 

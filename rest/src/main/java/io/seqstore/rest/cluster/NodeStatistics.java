@@ -12,6 +12,7 @@ import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.rest.http.HttpStatistics;
+import io.seqstore.storage.SealingStatistics;
 import io.seqstore.transport.Lane;
 import java.io.File;
 import java.io.IOException;
@@ -107,7 +108,17 @@ public final class NodeStatistics {
 
     private ObjectNode measureNode(List<CopyStatistics> copies) {
         ObjectNode statistics = Json.MAPPER.createObjectNode().put("timestamp", FaultPoints.getWallClockMillis());
-        statistics.set("indices", sumCopies(copies));
+        statistics.set(
+                "indices",
+                sumCopies(copies).set("search", node.getSearchService().renderStatistics()));
+        SealingStatistics sealing = node.getStorage().getSealingStatistics();
+        statistics
+                .withObjectProperty("indices")
+                .putObject("sealing")
+                .put("pending_copies", sealing.pendingCopyCount())
+                .put("encoded_ranges", sealing.encodedRangeCount())
+                .put("adopted_ranges", sealing.adoptedRangeCount())
+                .put("failed_ranges", sealing.failedRangeCount());
         UnixOperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
         statistics
                 .putObject("process")

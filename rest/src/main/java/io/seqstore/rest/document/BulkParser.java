@@ -36,9 +36,6 @@ final class BulkParser {
     private static final int RESERVATION_STEP_BYTES = 100_000;
     private static final long MAX_SLICE_BYTES = 64 << 20;
 
-    /** Each missing target costs a controller transaction, and those of one slice run together. */
-    private static final int MAX_SLICE_TARGET_COUNT = 1000;
-
     private static final Map<String, WriteAction> ACTIONS = Map.of(
             "index",
             WriteAction.INDEX,
@@ -75,8 +72,6 @@ final class BulkParser {
         position = body.getOffset();
         end = position + body.getLength();
         validator = new JsonValidator(bytes, end, true);
-        recentLines = new ActionLineCache(bytes, end);
-        items = new WriteItems(bytes, maxDocumentBytes);
         this.maxDocumentBytes = maxDocumentBytes;
         // The largest body takes half of the limit.
         maxSliceBytes = Math.min(MAX_SLICE_BYTES, body.getMemoryLimitBytes() / 4);
@@ -85,6 +80,7 @@ final class BulkParser {
             defaultsLength += requireNonNullElse(parameters.apply(name), "").length();
         }
         memoryBytesPerItem = MEMORY_BYTES_PER_ITEM + MEMORY_BYTES_PER_QUOTED_BYTE * defaultsLength;
+        startSlice();
     }
 
     /** Validates every action line, reserves the memory of the largest slice, and returns the first. */
@@ -110,17 +106,21 @@ final class BulkParser {
     /** Does not fail after {@link #parseFirstSlice}. The last slice can be empty. */
     WriteItems parseNextSlice() {
         earlierItemCount += items.getItemCount();
+        startSlice();
+        fillSlice();
+        return items;
+    }
+
+    private void startSlice() {
         recentLines = new ActionLineCache(bytes, end);
         items = new WriteItems(bytes, maxDocumentBytes);
         sliceBytes = 0;
-        fillSlice();
-        return items;
     }
 
     private void fillSlice() {
         while (position < end
                 && sliceBytes <= maxSliceBytes
-                && items.getTargets().size() < MAX_SLICE_TARGET_COUNT) {
+                && items.getTargets().size() < WriteItems.MAX_TARGET_COUNT) {
             if (bytes[position] == '\n') {
                 position++;
             } else {

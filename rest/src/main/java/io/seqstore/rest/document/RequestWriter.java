@@ -1,8 +1,11 @@
 package io.seqstore.rest.document;
 
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
@@ -37,7 +40,7 @@ final class RequestWriter {
             Catalog catalog,
             WriteService writeService,
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
-            Executor workers) {}
+            Executor pipelineWorkers) {}
 
     RequestWriter(Services services, RestRequest request, boolean isBulk) {
         this.services = services;
@@ -84,7 +87,7 @@ final class RequestWriter {
                 .getMetadataAccess()
                 .fetchConfirmedMetadata()
                 .thenComposeAsync(
-                        metadata -> resolveAndWrite(items.renewTargets(itemIndices), metadata), services.workers)
+                        metadata -> resolveAndWrite(items.renewTargets(itemIndices), metadata), request.getWorkers())
                 .handle((repeated, failure) -> {
                     if (failure != null) {
                         results.failItems(itemIndices, StoreException.from(failure));
@@ -110,13 +113,47 @@ final class RequestWriter {
             }
         }
         if (pendingTargets.isEmpty()) {
-            return executeBulk(items);
+            return processAndWrite(items, metadata);
         }
         return CompletableFuture.allOf(pendingTargets.toArray(CompletableFuture[]::new))
-                .thenComposeAsync(_ -> executeBulk(items), services.workers);
+                .thenComposeAsync(_ -> processAndWrite(items, metadata), request.getWorkers());
+    }
+
+    private CompletableFuture<BulkResults> processAndWrite(WriteItems items, ClusterMetadata metadata) {
+        if (!items.hasPipeline()) {
+            return executeBulk(items);
+        }
+        return new PipelineRunner(
+                        services.catalog.getMetadataAccess(), services.pipelineWorkers, request.getBody(), timeout)
+                .processItems(items)
+                .thenCompose(isRedirected -> isRedirected ? resolveAndWrite(items, metadata) : executeBulk(items));
     }
 
     private CompletableFuture<BulkResults> executeBulk(WriteItems items) {
-        return services.writeService.executeBulk(items.toBulkWrite(failedShards, isBulk), timeout);
+        RequestTrace trace = request.getTrace();
+        long startNanos = trace.getElapsedNanos();
+        trace.recordSpan("prepare", startNanos - trace.getSpanNanos("receive"));
+        return services.writeService
+                .executeBulk(items.toBulkWrite(failedShards, isBulk), timeout)
+                .thenApply(results -> {
+                    long elapsedNanos = trace.getElapsedNanos();
+                    trace.recordSpan("write", elapsedNanos - startNanos);
+                    results.recordSpans(trace);
+                    logIfSlow(items, elapsedNanos - startNanos);
+                    return results;
+                });
+    }
+
+    private void logIfSlow(WriteItems items, long durationNanos) {
+        for (WriteTarget target : items.getTargets()) {
+            IndexMetadata index = target.findIndex();
+            if (index != null) {
+                SlowLog.INDEXING.logIfSlow(
+                        List.of(index),
+                        durationNanos,
+                        () -> "items=[" + items.getItemCount() + "] trace=["
+                                + request.getTrace().formatSpans() + "]");
+            }
+        }
     }
 }

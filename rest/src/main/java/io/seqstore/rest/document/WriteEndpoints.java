@@ -10,6 +10,7 @@ import io.seqstore.rest.http.RequestBody;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,26 +19,29 @@ import java.util.function.Supplier;
 
 /** {@code _bulk}, and the single-document writes, each of which is a bulk of one item. */
 public final class WriteEndpoints {
-    /** Up to this size, parsing and compressing on the event loop costs less than changing threads. */
+    /** Up to this size, parsing and compressing on the event loop costs less than changing threads, even on a busy node. */
     private static final int MAX_INLINE_BYTES = 16 * 1024;
 
     private final RequestWriter.Services services;
     private final int maxDocumentBytes;
+    private final InlineWritePolicy inlinePolicy = new InlineWritePolicy(System.nanoTime());
 
     /** @param refresher makes the acknowledged writes of some shards visible to searches */
     public WriteEndpoints(
             Catalog catalog,
             WriteService writeService,
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
-            Executor workers,
+            Executor pipelineWorkers,
             int maxDocumentBytes) {
-        services = new RequestWriter.Services(catalog, writeService, refresher, workers);
+        services = new RequestWriter.Services(catalog, writeService, refresher, pipelineWorkers);
         this.maxDocumentBytes = maxDocumentBytes;
     }
 
     public void register(Router router) {
+        new PipelineEndpoints(services.catalog().getMetadataAccess()).register(router);
         addWriteRoute(router, "POST,PUT", "/_bulk", "/{index}/_bulk")
                 .acceptParameters("routing", "pipeline", "require_alias", "require_data_stream", "_source")
+                .markAsTask(TaskAction.BULK)
                 .handleAsync(this::writeBulk);
         // rsyslog posts to the path of a mapping type, which defaults to "events".
         addWriteRoute(router, "POST", "/{index}/_doc", "/{index}/events")
@@ -75,7 +79,7 @@ public final class WriteEndpoints {
                 request,
                 parser::parseFirstSlice,
                 items -> parser.hasNextSlice()
-                        ? new SlicedBulk(parser, writer, request.getBody(), services.workers())
+                        ? new SlicedBulk(parser, writer, request.getBody(), request.getWorkers())
                                 .writeSlices(items, startNanos)
                         : writeItems(request, writer, items, response -> response.renderBulkResults(startNanos)));
     }
@@ -113,6 +117,21 @@ public final class WriteEndpoints {
             RestRequest request,
             Supplier<WriteItems> parser,
             Function<WriteItems, CompletableFuture<RestResponse>> continuation) {
+        int bodyBytes = request.getBody().getLength();
+        long startNanos = System.nanoTime();
+        if (!inlinePolicy.recordRequest(bodyBytes, startNanos)) {
+            return startParser(request, parser, continuation);
+        }
+        request.setPreferredEventLoops(services.writeService().getEventLoops());
+        CompletableFuture<RestResponse> response = startParser(request, parser, continuation);
+        inlinePolicy.recordDuration(bodyBytes, System.nanoTime() - startNanos);
+        return response;
+    }
+
+    private CompletableFuture<RestResponse> startParser(
+            RestRequest request,
+            Supplier<WriteItems> parser,
+            Function<WriteItems, CompletableFuture<RestResponse>> continuation) {
         return CompletableFuture.completedFuture(parser)
                 .thenComposeAsync(
                         pendingParser -> {
@@ -139,6 +158,8 @@ public final class WriteEndpoints {
     }
 
     private Executor selectExecutor(RestRequest request) {
-        return request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : services.workers();
+        return request.getPreferredEventLoops() != null || request.getBody().getLength() <= MAX_INLINE_BYTES
+                ? Runnable::run
+                : request.getWorkers();
     }
 }

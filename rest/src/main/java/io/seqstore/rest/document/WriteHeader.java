@@ -37,11 +37,6 @@ record WriteHeader(
 
     /** @param options returns the text of one of {@link #OPTION_NAMES}, or null */
     static WriteItem parseItem(WriteAction action, @Nullable String id, Function<String, @Nullable String> options) {
-        String pipeline = options.apply("pipeline");
-        if (pipeline != null && !pipeline.isEmpty() && !pipeline.equals("_none")) {
-            throw StoreException.ofIllegalArgument(
-                    "ingest pipelines are not supported, but [pipeline] is [" + pipeline + "]");
-        }
         String routing = parseRouting(options.apply("routing"));
         long ifSeqNo = parseNumber(options, "if_seq_no", Operation.NO_SEQ_NO);
         long ifPrimaryTerm = parseNumber(options, "if_primary_term", 0);
@@ -97,6 +92,25 @@ record WriteHeader(
         WriteItem renamed = new WriteItem(
                 action, id, item.routing(), item.ifSeqNo(), item.ifPrimaryTerm(), item.versionType(), item.version());
         return new WriteHeader(action, target, renamed, failure);
+    }
+
+    /** Returns the header with the keys that a pipeline chose. */
+    WriteHeader withKeys(@Nullable String id, @Nullable String routing) {
+        if (id == null) {
+            checkOptions(item.id() == null, "a pipeline must not remove [_id]");
+        } else {
+            validateKey("_id", id);
+        }
+        // An item without an id creates its document. With one, it has the action that the client asked for.
+        WriteItem changed = new WriteItem(
+                id == null ? item.action() : action,
+                id,
+                routing,
+                item.ifSeqNo(),
+                item.ifPrimaryTerm(),
+                item.versionType(),
+                item.version());
+        return new WriteHeader(action, target, changed, failure);
     }
 
     private static void checkOptions(boolean isValid, String reason) {

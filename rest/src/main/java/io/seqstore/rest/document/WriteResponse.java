@@ -10,8 +10,10 @@ import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.write.BulkResults;
+import io.seqstore.node.write.BulkWrite;
 import io.seqstore.rest.http.FilterPath;
 import io.seqstore.rest.http.RestResponse;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
 
     RestResponse renderSingleResult() {
         if (results.hasFailures()) {
+            if (results.getFailure(0).getStatus() == BulkWrite.DROPPED_STATUS) {
+                return RestResponse.ofJson(renderDrop(items.getHeader(0)));
+            }
             throw results.getFailure(0);
         }
         JsonOutput output = new JsonOutput(2 * EXPECTED_RESULT_BYTES);
@@ -41,7 +46,10 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         private @Nullable StoreException retryableFailure;
 
         void addResults(BulkResults results) {
-            hasFailure |= results.hasFailures();
+            for (int i = 0; results.hasFailures() && i < results.getItemCount() && !hasFailure; i++) {
+                hasFailure = results.getOutcome(i) == WriteOutcome.FAILED
+                        && results.getFailure(i).getStatus() != BulkWrite.DROPPED_STATUS;
+            }
             for (int i = 0; i < results.getItemCount() && !hasSuccess; i++) {
                 if (results.getOutcome(i) != WriteOutcome.FAILED) {
                     hasSuccess = true;
@@ -149,7 +157,22 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
                 filterPath);
     }
 
+    private static ObjectNode renderDrop(WriteHeader header) {
+        ObjectNode result = Json.MAPPER
+                .createObjectNode()
+                .put("_index", header.target().getIndexName())
+                .put("_id", Objects.requireNonNullElse(header.item().id(), "auto-generated"))
+                .put("_version", -3)
+                .put("result", "noop");
+        result.putObject("_shards").put("total", 0).put("successful", 0).put("failed", 0);
+        return result;
+    }
+
     private static String renderFailure(WriteHeader header, StoreException failure, FilterPath itemFilter) {
+        if (failure.getStatus() == BulkWrite.DROPPED_STATUS) {
+            return ResultTemplate.renderBulkItem(
+                    header.action(), renderDrop(header).put("status", 200), itemFilter);
+        }
         ObjectNode result = Json.MAPPER
                 .createObjectNode()
                 .put("_index", header.target().getIndexName())

@@ -10,6 +10,7 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
@@ -34,11 +35,24 @@ final class WriteTarget {
     private boolean isCreationAllowed;
     private boolean isChangeAllowed;
 
-    /** A target as the client named it, with date math resolved. */
-    record Name(String text, boolean requireAlias, boolean requireDataStream) {}
+    /**
+     * A target as the client named it, with date math resolved.
+     *
+     * @param pipeline replaces the default pipeline of the index
+     */
+    record Name(
+            String text,
+            boolean requireAlias,
+            boolean requireDataStream,
+            @Nullable String pipeline) {}
 
     WriteTarget(Name name) {
         this.name = name;
+    }
+
+    @Nullable
+    IndexMetadata findIndex() {
+        return index;
     }
 
     /** Called for each valid item that stores something: a plain delete or a rejected document creates no index. */
@@ -124,6 +138,18 @@ final class WriteTarget {
 
     Name getName() {
         return name;
+    }
+
+    /** Returns false for a target that is not resolved to an index. */
+    boolean hasPipeline() {
+        return index != null
+                && failure == null
+                && !(getFirstPipelineName().equals(IndexSettings.NO_PIPELINE)
+                        && index.settings().get(IndexSettings.FINAL_PIPELINE).equals(IndexSettings.NO_PIPELINE));
+    }
+
+    String getFirstPipelineName() {
+        return name.pipeline != null ? name.pipeline : getIndex().settings().get(IndexSettings.DEFAULT_PIPELINE);
     }
 
     long getAliasEpoch() {

@@ -4,6 +4,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
@@ -14,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.StoreException;
 import java.time.Duration;
@@ -26,13 +29,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves the requests of one connection, one at a time, so pipelined responses keep their order. Reading stops while
- * decoded input waits. All state belongs to the channel's event loop.
+ * decoded input waits. All state belongs to the channel's event loop, which can change between requests.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     static final Object DRAIN_EVENT = new Object();
 
     /** Closing an idle connection races with its next request, so a client first gets this long to use up its pool. */
     private static final long DRAIN_GRACE_MILLIS = 2_000;
+
+    /** A move costs two wake-ups, so it takes this many consecutive requests that prefer other threads. */
+    private static final int MOVE_AFTER_REQUEST_COUNT = 4;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
@@ -44,21 +50,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         /** The request is refused. Its body is read and dropped, because most clients read only after they write. */
         DISCARDING_BODY,
         HANDLING,
-        WRITING
+        WRITING,
+        /** The channel is changing its event loop. */
+        MOVING
     }
 
     private final HttpServices services;
+    private final EventLoop homeEventLoop;
+    private final EventLoop smallWriteEventLoop;
     private final ArrayDeque<HttpObject> pendingInput = new ArrayDeque<>(2);
     private State state = State.IDLE;
     private long stateStartNanos = System.nanoTime();
     private boolean isOverConnectionLimit;
-    private boolean isDraining;
+    private volatile boolean isDraining;
     private boolean hasDecodedInput;
     private boolean isProcessingInput;
+    private int misplacedRequestCount;
     private @Nullable HttpExchange exchange;
     private @Nullable Future<?> timeoutCheck;
 
-    HttpConnection(HttpServices services) {
+    HttpConnection(HttpServices services, EventLoop homeEventLoop, EventLoop smallWriteEventLoop) {
+        this.smallWriteEventLoop = smallWriteEventLoop;
+        this.homeEventLoop = homeEventLoop;
         this.services = services;
     }
 
@@ -73,6 +86,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             context.close();
             return;
         }
+        scheduleTimeoutCheck(context);
+    }
+
+    private void scheduleTimeoutCheck(ChannelHandlerContext context) {
         long periodNanos = services.limits().transferTimeout().toNanos() / 4;
         timeoutCheck = PeriodicTasks.scheduleTask(
                 context.executor(), Duration.ofNanos(periodNanos), () -> closeIfTimedOut(context));
@@ -96,9 +113,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         services.statistics().openConnections.decrementAndGet();
-        if (timeoutCheck != null) {
-            timeoutCheck.cancel(false);
-        }
+        cancelTimeoutCheck();
         pendingInput.forEach(ReferenceCountUtil::release);
         pendingInput.clear();
         if (exchange != null && state == State.HANDLING) {
@@ -117,7 +132,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     context.close();
                 }
             };
-            context.executor().schedule(closeIfIdle, DRAIN_GRACE_MILLIS, TimeUnit.MILLISECONDS);
+            context.executor()
+                    .schedule(() -> runOnEventLoop(context, closeIfIdle), DRAIN_GRACE_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -125,6 +141,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
         LOGGER.debug("closing HTTP connection from {}", context.channel().remoteAddress(), failure);
         context.close();
+    }
+
+    private void cancelTimeoutCheck() {
+        if (timeoutCheck != null) {
+            timeoutCheck.cancel(false);
+        }
     }
 
     private void enterState(State next) {
@@ -150,7 +172,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             while (!pendingInput.isEmpty()
                     && state != State.AUTHENTICATING
                     && state != State.HANDLING
-                    && state != State.WRITING) {
+                    && state != State.WRITING
+                    && state != State.MOVING) {
                 HttpObject message = pendingInput.remove();
                 try {
                     processMessage(context, message);
@@ -296,14 +319,51 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void finishExchange(ChannelHandlerContext context, boolean isKeepAlive) {
+        EventLoopGroup targetLoops = exchange == null ? homeEventLoop : selectEventLoops(exchange);
         exchange = null;
-        if (isKeepAlive) {
-            enterState(State.IDLE);
-            processInput(context);
-        } else {
+        boolean isMisplaced = true;
+        for (EventExecutor eventLoop : targetLoops) {
+            isMisplaced &= !eventLoop.inEventLoop();
+        }
+        misplacedRequestCount = isMisplaced ? misplacedRequestCount + 1 : 0;
+        if (!isKeepAlive) {
             state = State.WRITING;
             context.close();
+        } else if (misplacedRequestCount == MOVE_AFTER_REQUEST_COUNT) {
+            misplacedRequestCount = 0;
+            moveChannel(context, targetLoops.next());
+        } else {
+            awaitRequest(context);
         }
+    }
+
+    private EventLoopGroup selectEventLoops(HttpExchange finished) {
+        EventLoopGroup preferredLoops = finished.request.getPreferredEventLoops();
+        if (preferredLoops != null) {
+            return preferredLoops;
+        }
+        return finished.isSmallWrite() ? smallWriteEventLoop : homeEventLoop;
+    }
+
+    private void awaitRequest(ChannelHandlerContext context) {
+        enterState(State.IDLE);
+        processInput(context);
+    }
+
+    private void moveChannel(ChannelHandlerContext context, EventLoop target) {
+        state = State.MOVING;
+        cancelTimeoutCheck();
+        context.deregister().addListener(_ -> {
+            // A closed channel stays, so that its remaining events run on one thread.
+            if (context.channel().isActive()) {
+                target.register(context.channel()).addListener(registration -> {
+                    if (registration.isSuccess() && context.channel().isActive()) {
+                        scheduleTimeoutCheck(context);
+                        awaitRequest(context);
+                    }
+                });
+            }
+        });
     }
 
     private static void runOnEventLoop(ChannelHandlerContext context, Runnable task) {

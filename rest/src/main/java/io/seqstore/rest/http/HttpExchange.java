@@ -20,18 +20,29 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one request through routing, authentication, decompression and its handler, and encodes its response. */
 final class HttpExchange {
     private static final AsciiString PRODUCT_HEADER = AsciiString.cached("X-Elastic-Product");
+    private static final AsciiString TIMING_HEADER = AsciiString.cached("Server-Timing");
     private static final AsciiString PRODUCT = AsciiString.cached("Elasticsearch");
+    /** Up to this size, a write costs its HTTP thread little more than its wake-ups. */
+    private static final int MAX_SMALL_WRITE_BYTES = 4096;
+
     /** An HTML form cannot send any of these, so a web page cannot submit a body without a CORS preflight. */
     private static final Set<String> MEDIA_TYPES = Set.of(
             "application/json",
             "application/x-ndjson",
             "application/vnd.elasticsearch+json",
             "application/vnd.elasticsearch+x-ndjson");
+
+    private static final Pattern INDEX_OF_ACTION = Pattern.compile("\"_index\"\\s*:\\s*\"([^\"]*)");
+
+    /** Covers an action line with an index name of the greatest length. */
+    private static final int ACTION_PREFIX_BYTES = 1024;
 
     final RestRequest request;
     boolean isKeepAlive;
@@ -45,6 +56,7 @@ final class HttpExchange {
     private final long contentLengthBytes;
     private RequestResources resources;
     private @Nullable Route route;
+    private boolean isDecoded;
 
     HttpExchange(HttpServices services, HttpRequest head, Executor eventLoop) {
         this.services = services;
@@ -55,6 +67,8 @@ final class HttpExchange {
                 head,
                 new RequestBody(resources.budget(), services.limits().maxContentBytes(), contentLengthBytes),
                 eventLoop);
+        RequestBody body = request.getBody();
+        request.setWorkers(task -> resources.workers().execute(body::getTenant, body.getLength(), task));
         isKeepAlive = HttpUtil.isKeepAlive(head);
         isContinueExpected = HttpUtil.is100ContinueExpected(head);
     }
@@ -74,6 +88,7 @@ final class HttpExchange {
             if (matched.isDocumentWrite()) {
                 resources = services.writeResources();
                 request.getBody().setBudget(resources.budget());
+                request.getBody().setTenantSource(this::findFirstIndexName);
             }
             request.getBody().checkLength(contentLengthBytes);
             return services.filter()
@@ -87,18 +102,32 @@ final class HttpExchange {
         }
     }
 
+    boolean isSmallWrite() {
+        return route != null
+                && route.isDocumentWrite()
+                && contentLengthBytes <= MAX_SMALL_WRITE_BYTES
+                && !HttpUtil.isTransferEncodingChunked(head);
+    }
+
     /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
     CompletableFuture<RestResponse> executeRequest() {
         services.statistics().activeRequests.increment();
+        if (isTraced()) {
+            request.getTrace().recordSpan("receive", request.getTrace().getElapsedNanos());
+        }
         String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING);
         CompletableFuture<RestResponse> response = encoding == null || !request.hasBody()
                 ? invokeHandler()
                 : CompletableFuture.completedFuture(encoding)
-                        .thenComposeAsync(this::decodeAndInvokeHandler, resources.workers());
+                        .thenComposeAsync(this::decodeAndInvokeHandler, request.getWorkers());
         return response.thenCompose(this::formatResponse).handle((result, failure) -> {
             services.statistics().activeRequests.decrement();
             return failure == null ? result : RestResponse.ofError(failure);
         });
+    }
+
+    private boolean isTraced() {
+        return route != null && route.isTraced();
     }
 
     /** Formatting parses the response, which must not occupy the event loop or shard thread that completed it. */
@@ -112,22 +141,42 @@ final class HttpExchange {
             return CompletableFuture.completedFuture(response);
         }
         return CompletableFuture.supplyAsync(
-                        () -> response.applyFormat(filter, isPretty, request.getBody()), resources.workers())
+                        () -> response.applyFormat(filter, isPretty, request.getBody()), request.getWorkers())
                 .exceptionallyCompose(failure ->
                         request.notifyResponseLoss().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
     }
 
     private CompletableFuture<RestResponse> decodeAndInvokeHandler(String encoding) {
-        switch (encoding.toLowerCase(Locale.ROOT)) {
-            case "gzip", "x-gzip" -> request.getBody().decompress(RequestBody.Encoding.GZIP);
-            case "deflate" -> request.getBody().decompress(RequestBody.Encoding.DEFLATE);
-            case "zstd" -> request.getBody().decompress(RequestBody.Encoding.ZSTD);
-            case "identity" -> {}
-            default ->
-                throw StoreException.ofIllegalArgument(
-                        "Content-Encoding [" + encoding + "] is not supported; use gzip, deflate or zstd");
+        RequestBody.Encoding compression = findCompression(encoding);
+        isDecoded = true;
+        if (compression != null) {
+            request.getBody().decompress(compression);
+        } else if (!encoding.equalsIgnoreCase("identity")) {
+            throw StoreException.ofIllegalArgument(
+                    "Content-Encoding [" + encoding + "] is not supported; use gzip, deflate or zstd");
         }
         return invokeHandler();
+    }
+
+    private static RequestBody.@Nullable Encoding findCompression(String encoding) {
+        return switch (encoding.toLowerCase(Locale.ROOT)) {
+            case "gzip", "x-gzip" -> RequestBody.Encoding.GZIP;
+            case "deflate" -> RequestBody.Encoding.DEFLATE;
+            case "zstd" -> RequestBody.Encoding.ZSTD;
+            default -> null;
+        };
+    }
+
+    /** Returns the index of the path, or else of the first action, as far as it has arrived. Only scheduling uses it. */
+    private @Nullable String findFirstIndexName() {
+        String indexName = request.getParameter("index");
+        if (indexName != null) {
+            return indexName;
+        }
+        String encoding = isDecoded ? "" : head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "");
+        Matcher matcher =
+                INDEX_OF_ACTION.matcher(request.getBody().peekText(findCompression(encoding), ACTION_PREFIX_BYTES));
+        return matcher.find() ? matcher.group(1) : null;
     }
 
     private CompletableFuture<RestResponse> invokeHandler() {
@@ -162,6 +211,9 @@ final class HttpExchange {
                         HttpHeaderNames.CONTENT_LENGTH,
                         Long.toString(response.length() + (remainder == null ? 0 : remainder.getLengthBytes())));
         response.headers().forEach(headers::add);
+        if (isTraced()) {
+            headers.add(TIMING_HEADER, request.getTrace().formatSpans());
+        }
         HttpUtil.setKeepAlive(headers, isKeepAlive ? head.protocolVersion() : HttpVersion.HTTP_1_1, isKeepAlive);
         if (remainder != null) {
             return new DefaultHttpResponse(

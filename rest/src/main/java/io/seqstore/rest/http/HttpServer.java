@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -16,9 +17,12 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +70,10 @@ public final class HttpServer implements AutoCloseable {
                                 .addLast(
                                         new HttpRequestDecoder(decoderConfig),
                                         new HttpResponseEncoder(),
-                                        new HttpConnection(services));
+                                        new HttpConnection(
+                                                services,
+                                                channel.eventLoop(),
+                                                selectSmallWriteEventLoop(channel.eventLoop())));
                     }
                 })
                 .bind(address)
@@ -77,6 +84,13 @@ public final class HttpServer implements AutoCloseable {
                     "cannot listen for HTTP on " + address + ": " + bind.cause().getMessage(), bind.cause());
         }
         listener = bind.channel();
+    }
+
+    /** Single writes share every second thread, which then finds several per wake-up. See journal/545-single-puts.md. */
+    private EventLoop selectSmallWriteEventLoop(EventLoop homeEventLoop) {
+        List<EventExecutor> threads = new ArrayList<>();
+        eventLoops.forEach(threads::add);
+        return (EventLoop) threads.get(threads.indexOf(homeEventLoop) / 2 * 2);
     }
 
     public InetSocketAddress getAddress() {

@@ -8,9 +8,12 @@ import io.netty.buffer.Unpooled;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request body in one contiguous heap range, and the memory charged to its request. The range is pooled, and is
@@ -20,7 +23,7 @@ public final class RequestBody {
     /** Pooling keeps bulk bodies out of the garbage collector, which treats large arrays specially. */
     private static final PooledByteBufAllocator POOL = new PooledByteBufAllocator(false, 1, 0, 8192, 9, 0, 0, false);
 
-    private static final int MIN_POOLED_BYTES = 32 * 1024;
+    private static final int MIN_POOLED_BYTES = 128 * 1024;
     /** Content-Length alone allocates nothing: capacity is at most this multiple of the bytes received. */
     private static final int MAX_CAPACITY_FACTOR = 32;
 
@@ -42,6 +45,11 @@ public final class RequestBody {
     private long reservedBytes;
     private Runnable releaseListener = () -> {};
     private boolean isReleased;
+    private Supplier<@Nullable String> tenantSource = () -> null;
+    private @Nullable String tenant;
+
+    /** The part of {@link #reservedBytes} that the budget attributes to {@link #tenant}. */
+    private long tenantBytes;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
     public RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
@@ -74,6 +82,15 @@ public final class RequestBody {
         if (!isReleased) {
             budget.reserveBytes(byteCount, reservedBytes);
             reservedBytes += byteCount;
+            attributeMemory();
+        }
+    }
+
+    private synchronized void attributeMemory() {
+        if (tenantBytes < reservedBytes && budget.isContended() && !getTenant().isEmpty()) {
+            long heldBytes = tenantBytes;
+            tenantBytes = reservedBytes;
+            budget.attributeBytes(getTenant(), tenantBytes - heldBytes, heldBytes);
         }
     }
 
@@ -94,6 +111,19 @@ public final class RequestBody {
         budget = routeBudget;
     }
 
+    /** {@code source} names the index with whose requests this one shares memory and threads, once that is known. */
+    void setTenantSource(Supplier<@Nullable String> source) {
+        tenantSource = source;
+    }
+
+    /** Returns an empty string while the tenant is unknown. */
+    synchronized String getTenant() {
+        if (tenant == null && !isReleased) {
+            tenant = tenantSource.get();
+        }
+        return tenant == null ? "" : tenant;
+    }
+
     void checkLength(long lengthBytes) {
         if (lengthBytes > maxLengthBytes) {
             throw new StoreException(
@@ -105,10 +135,14 @@ public final class RequestBody {
 
     public void appendChunk(ByteBuf chunk) {
         if (chunk.isReadable()) {
+            boolean isFirstChunk = getLength() == 0;
             long requiredBytes = (long) getLength() + chunk.readableBytes();
             checkLength(requiredBytes);
             ensureCapacity(requiredBytes);
             buffer.writeBytes(chunk);
+            if (isFirstChunk) {
+                attributeMemory();
+            }
         }
     }
 
@@ -140,17 +174,7 @@ public final class RequestBody {
                 : INFLATE_STEP_BYTES;
         declaredLengthBytes = 0;
         try (InputStream source = new ByteBufInputStream(compressed, true);
-                InputStream input = switch (encoding) {
-                    case GZIP -> new GZIPInputStream(source, INFLATE_STEP_BYTES);
-                    case DEFLATE ->
-                        new InflaterInputStream(source, new Inflater(/* nowrap= */ !hasZlibHeader(compressed))) {
-                            @Override
-                            public void close() {
-                                inf.end();
-                            }
-                        };
-                    case ZSTD -> new ZstdInputStreamNoFinalizer(source).setLongMax(MAX_ZSTD_WINDOW_BITS);
-                }) {
+                InputStream input = openDecoder(encoding, source, compressed)) {
             ensureCapacity(Math.min(
                             expectedBytes,
                             Math.min(maxLengthBytes, (long) MAX_CAPACITY_FACTOR * compressed.writerIndex()))
@@ -163,6 +187,31 @@ public final class RequestBody {
             throw StoreException.ofIllegalArgument("cannot decompress the request body: " + failure);
         }
         chargeMemory(-compressedCapacityBytes);
+    }
+
+    /** Returns the start of what has arrived, without consuming it, or an empty string if that cannot be decompressed. */
+    String peekText(@Nullable Encoding encoding, int maxBytes) {
+        try (InputStream source = new ByteBufInputStream(buffer.duplicate());
+                InputStream input = encoding == null ? source : openDecoder(encoding, source, buffer)) {
+            return new String(input.readNBytes(maxBytes), StandardCharsets.ISO_8859_1);
+        } catch (IOException _) {
+            return "";
+        }
+    }
+
+    private static InputStream openDecoder(Encoding encoding, InputStream source, ByteBuf compressed)
+            throws IOException {
+        return switch (encoding) {
+            case GZIP -> new GZIPInputStream(source, INFLATE_STEP_BYTES);
+            case DEFLATE ->
+                new InflaterInputStream(source, new Inflater(/* nowrap= */ !hasZlibHeader(compressed))) {
+                    @Override
+                    public void close() {
+                        inf.end();
+                    }
+                };
+            case ZSTD -> new ZstdInputStreamNoFinalizer(source).setLongMax(MAX_ZSTD_WINDOW_BITS);
+        };
     }
 
     /** HTTP's {@code deflate} is the zlib format (RFC 1950), but some clients send only the raw stream within it. */
@@ -186,6 +235,10 @@ public final class RequestBody {
         if (reservedBytes > 0) {
             budget.releaseBytes(reservedBytes);
             reservedBytes = 0;
+        }
+        if (tenantBytes > 0) {
+            budget.releaseTenantBytes(getTenant(), tenantBytes);
+            tenantBytes = 0;
         }
     }
 }

@@ -6,9 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.seqstore.common.Json;
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
 import java.io.IOException;
@@ -36,9 +38,14 @@ public final class RestRequest {
     private final String path;
     private final Map<String, String> parameters = new HashMap<>();
     private final CompletableFuture<Boolean> disconnect = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+    private final RequestTrace trace = new RequestTrace();
     private Supplier<CompletableFuture<?>> responseLossListener = () -> CompletableFuture.completedFuture(true);
     private Privilege privilege = Privilege.ADMIN;
     private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
+
+    private @Nullable EventLoopGroup preferredEventLoops;
+    private Executor workers = Runnable::run;
 
     RestRequest(HttpRequest head, RequestBody body, Executor eventLoop) {
         this.eventLoop = eventLoop;
@@ -51,6 +58,24 @@ public final class RestRequest {
     /** Returns the thread that writes this request's response. Its tasks must not block. */
     public Executor getEventLoop() {
         return eventLoop;
+    }
+
+    /** Returns the threads for CPU-heavy work on this request, which they share fairly between indices. */
+    public Executor getWorkers() {
+        return workers;
+    }
+
+    void setWorkers(Executor executor) {
+        workers = executor;
+    }
+
+    /** Names the threads on which requests like this one cost least. A connection moves there after several. */
+    public void setPreferredEventLoops(EventLoopGroup eventLoops) {
+        preferredEventLoops = eventLoops;
+    }
+
+    public @Nullable EventLoopGroup getPreferredEventLoops() {
+        return preferredEventLoops;
     }
 
     public String getMethod() {
@@ -195,6 +220,24 @@ public final class RestRequest {
     /** Runs {@code listener}, which must not block, if the client disconnects before the response is ready. */
     public void addDisconnectListener(Runnable listener) {
         disconnect.thenRun(listener);
+    }
+
+    /** Runs {@code listener}, which must not block, if an operator cancels the request. */
+    public void addCancellationListener(Runnable listener) {
+        cancellation.thenRun(listener);
+    }
+
+    public void cancel() {
+        cancellation.complete(true);
+    }
+
+    public boolean isCancelled() {
+        return cancellation.isDone();
+    }
+
+    /** Returns the trace, which began when the headers arrived. */
+    public RequestTrace getTrace() {
+        return trace;
     }
 
     void notifyDisconnect() {

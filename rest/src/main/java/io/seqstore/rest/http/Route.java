@@ -3,4 +3,5 @@ package io.seqstore.rest.http;
 import java.util.Set;
 
 /** A registered endpoint, with the query parameters that it accepts. */
-record Route(Privilege privilege, Set<String> parameters, boolean isDocumentWrite, RestHandler handler) {}
+record Route(
+        Privilege privilege, Set<String> parameters, boolean isDocumentWrite, boolean isTraced, RestHandler handler) {}

@@ -13,6 +13,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.DataStreamLifecycle;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.LifecyclePolicy;
@@ -178,6 +179,7 @@ public final class IndexEndpoints {
                 IndexSettings.NUMBER_OF_REPLICAS.key(),
                 Integer.toString(index.settings().getReplicaCount()));
         values.remove(LifecyclePolicy.START_DATE.key());
+        DataStreamLifecycle.SETTING_KEYS.forEach(values::remove);
         values.remove(AliasFence.EPOCH.key());
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));
         values.put("index.provided_name", index.name());
@@ -233,9 +235,10 @@ public final class IndexEndpoints {
         }
         UnsupportedSettings.rejectIndexSettings(values);
         // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
-        boolean isConfirmed = changeIndices(
-                request,
-                (_, index) -> List.of(new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys)));
+        boolean isConfirmed = changeIndices(request, (_, index) -> {
+            UnsupportedSettings.rejectAnalysisChanges(index.settings().getValues(), values, removedKeys);
+            return List.of(new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys));
+        });
         return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("acknowledged", isConfirmed));
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
+import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.io.IOException;
 import java.util.List;
@@ -21,8 +22,8 @@ final class MappingRenderer {
     }
 
     static MappingRenderer ofWholeMapping() {
-        return new MappingRenderer(catalog ->
-                catalog.getMapping().toJson(catalog.getDynamicFields().listVariants()));
+        return new MappingRenderer(catalog -> AnalysisSettings.unbindMapping(
+                catalog.getMapping().toJson(catalog.getDynamicFields().listVariants())));
     }
 
     /** For {@code _mapping/field}. */
@@ -36,7 +37,8 @@ final class MappingRenderer {
                             .putObject("mapping")
                             .set(
                                     name.substring(name.lastIndexOf('.') + 1),
-                                    catalog.getVariants(name).getFirst().definition());
+                                    AnalysisSettings.unbindMapping(
+                                            catalog.getVariants(name).getFirst().definition()));
                 }
             }
             return mappings;

@@ -144,7 +144,10 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     private static Map<String, JsonNode> selectValues(
             ClusterMetadata metadata, RestRequest request, Resource resource) {
         String names = request.getParameter("name", "*");
-        Map<String, JsonNode> values = resource.entries.getValues(metadata);
+        boolean includesBuiltIns = resource.entries.equals(Templates.COMPONENTS)
+                && !request.getMethod().equals("DELETE");
+        Map<String, JsonNode> values =
+                includesBuiltIns ? Templates.getComponents(metadata) : resource.entries.getValues(metadata);
         values.keySet().removeIf(name -> !Wildcards.isSelected(List.of(names.split(",")), name));
         if (values.isEmpty()
                 && ((!Wildcards.isPattern(names) && !names.equals("_all"))

@@ -5,13 +5,17 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.node.catalog.LifecycleStep;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.snapshot.PolicyEntry;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** The state of the cluster as this node can confirm it. A scrape blocks, so it must not run on an I/O thread. */
 record ClusterMetrics(MetadataAccess metadataAccess) implements MultiCollector {
@@ -44,7 +48,33 @@ record ClusterMetrics(MetadataAccess metadataAccess) implements MultiCollector {
                 absentNodes.dataPoint(createDataPoint(1, Labels.of("node", node.name())));
             }
         }
+        long nowMillis = FaultPoints.getWallClockMillis();
+        long stuckIndexCount = metadata.getIndices().stream()
+                .map(index -> LifecycleStep.findStep(metadata, index, nowMillis))
+                .filter(step -> step != null && step.problem() != null)
+                .count();
+        Map<String, PolicyEntry> policies = PolicyEntry.ENTRIES.getValues(metadata);
         return MetricSnapshots.of(
+                GaugeSnapshot.builder()
+                        .name("seqstore_lifecycle_stuck_indices")
+                        .help("Indices whose lifecycle policy cannot proceed")
+                        .dataPoint(createDataPoint(stuckIndexCount, Labels.EMPTY))
+                        .build(),
+                createPolicyGauge(
+                        "failures",
+                        "Snapshots of the policy that failed since its last success",
+                        policies,
+                        entry -> entry.results().failuresSinceSuccess()),
+                createPolicyGauge(
+                        "retention_failures",
+                        "Times that the policy could not delete its expired snapshots",
+                        policies,
+                        entry -> entry.results().deletionFailureCount()),
+                createPolicyGauge(
+                        "overdue_seconds",
+                        "Time since a snapshot of the policy became due that has not ended",
+                        policies,
+                        entry -> Math.max(0, nowMillis - entry.dueMillis()) / 1000),
                 shards.build(),
                 absentNodes.build(),
                 GaugeSnapshot.builder()
@@ -52,6 +82,19 @@ record ClusterMetrics(MetadataAccess metadataAccess) implements MultiCollector {
                         .help("1 if a majority of the controllers confirmed this node's metadata during the scrape")
                         .dataPoint(createDataPoint(hasQuorum ? 1 : 0, Labels.EMPTY))
                         .build());
+    }
+
+    private static GaugeSnapshot createPolicyGauge(
+            String nameSuffix,
+            String help,
+            Map<String, PolicyEntry> policies,
+            ToLongFunction<PolicyEntry> valueFunction) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("seqstore_snapshot_policy_" + nameSuffix)
+                .help(help);
+        policies.forEach((name, entry) ->
+                gauge.dataPoint(createDataPoint(valueFunction.applyAsLong(entry), Labels.of("policy", name))));
+        return gauge.build();
     }
 
     private static GaugeDataPointSnapshot createDataPoint(long value, Labels labels) {

@@ -45,9 +45,12 @@ public final class MonitoringHandlers {
         if (!node.isReady()) {
             return RestResponse.ofText(503, "not ready\n");
         }
-        return metadataAccess.checkQuorum()
+        if (!metadataAccess.checkQuorum()) {
+            return RestResponse.ofText(503, "not ready: no controller quorum\n");
+        }
+        return node.getController().hasCaughtUp()
                 ? RestResponse.ofText(200, "ready\n")
-                : RestResponse.ofText(503, "not ready: no controller quorum\n");
+                : RestResponse.ofText(503, "not ready: its copies are catching up\n");
     }
 
     private static void registerHeapGauge(Node node) {

@@ -10,6 +10,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
@@ -20,6 +21,7 @@ record PointInTimeEndpoints(SearchService service, Catalog catalog) {
         router.addRoute(Privilege.READ, "POST", "/{index}/_pit")
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters("keep_alive", "max_concurrent_shard_requests")
+                .markAsTask(TaskAction.OPEN_POINT_IN_TIME)
                 .handleBlocking(this::openPointInTime);
         router.addRoute(Privilege.READ, "DELETE", "/_pit").handleBlocking(this::closePointInTime);
     }
@@ -32,8 +34,7 @@ record PointInTimeEndpoints(SearchService service, Catalog catalog) {
         // The filter only lets Elasticsearch skip indices; each search still has to apply it.
         JsonFields.ofSupportedKeys("open point in time", body, "index_filter");
         SearchTargets targets = new SearchTargets(catalog, request);
-        try (SearchTask task = service.createTask()) {
-            request.addDisconnectListener(task::cancel);
+        try (SearchTask task = SearchEndpoints.createTask(service, request)) {
             PointInTime pointInTime = service.getPointsInTime()
                     .openPointInTime(
                             targets.createRequest(targets.resolveIndices(), body, null),

@@ -10,6 +10,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.query.JsonFields;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,7 @@ record ScrollEndpoints(SearchService service, Scrolls scrolls) {
     void register(Router router) {
         router.addRoute(Privilege.READ, "GET,POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
                 .acceptParameters("scroll", "scroll_id", "rest_total_hits_as_int")
+                .markAsTask(TaskAction.SCROLL)
                 .handleBlocking(this::continueScroll);
         router.addRoute(Privilege.READ, "DELETE", "/_search/scroll", "/_search/scroll/{scroll_id}")
                 .acceptParameters("scroll_id")

@@ -6,15 +6,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
-import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
-import io.seqstore.search.fetch.RawJson;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.util.stream.Collectors;
 
@@ -23,6 +21,7 @@ record TermsEnumEndpoint(SearchService service, Catalog catalog) {
     void register(Router router) {
         router.addRoute(Privilege.READ, "GET,POST", "/{index}/_terms_enum")
                 .acceptParameters(IndexOptions.PARAMETERS)
+                .markAsTask(TaskAction.TERMS_ENUM)
                 .handleBlocking(this::listTerms);
     }
 
@@ -50,18 +49,13 @@ record TermsEnumEndpoint(SearchService service, Catalog catalog) {
                 .putObject("order")
                 .put("_key", "asc");
         fields.rejectUnreadKeys();
-        try (SearchTask task = service.createTask()) {
-            request.addDisconnectListener(task::cancel);
-            SearchResult result = new SearchTargets(catalog, request).executeSearch(service, body, null, task);
-            JsonNode search = Json.MAPPER.readTree(
-                    RawJson.renderObject(task, generator -> result.renderFields(generator, false, false)));
-            ObjectNode response = Json.MAPPER
-                    .createObjectNode()
-                    .put("complete", search.at("/_shards/failed").asInt() == 0)
-                    .set("_shards", search.get("_shards"));
-            search.at("/aggregations/terms/buckets").findValuesAsText("key").forEach(response.putArray("terms")::add);
-            return RestResponse.ofJson(response);
-        }
+        JsonNode search = new SearchTargets(catalog, request).fetchResponse(service, body);
+        ObjectNode response = Json.MAPPER
+                .createObjectNode()
+                .put("complete", search.at("/_shards/failed").asInt() == 0)
+                .set("_shards", search.get("_shards"));
+        search.at("/aggregations/terms/buckets").findValuesAsText("key").forEach(response.putArray("terms")::add);
+        return RestResponse.ofJson(response);
     }
 
     private static String createPattern(String prefix, boolean ignoresCase) {

@@ -6,14 +6,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.Wildcards;
-import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.snapshot.NameSelection;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
 import io.seqstore.node.snapshot.Snapshot;
+import io.seqstore.node.snapshot.SnapshotOptions;
 import io.seqstore.node.snapshot.SnapshotService;
+import io.seqstore.node.snapshot.blob.BlobStores;
+import io.seqstore.node.snapshot.blob.S3Location;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
@@ -23,10 +25,9 @@ import io.seqstore.search.query.JsonFields;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,6 @@ public final class SnapshotEndpoints {
     private static final String SNAPSHOT_PATH = REPOSITORY_PATH + "/{snapshot}";
     private static final String WAIT_PARAMETER = "wait_for_completion";
     private static final String GLOBAL_STATE_FIELD = "include_global_state";
-    private static final String VERIFY_FIELD = "verify_reused_files";
 
     private final SnapshotService service;
 
@@ -54,7 +54,7 @@ public final class SnapshotEndpoints {
     }
 
     public void register(Router router) {
-        addRoute(router, "PUT,POST", this::registerRepository, REPOSITORY_PATH);
+        addRoute(router, "PUT,POST", this::registerRepository, REPOSITORY_PATH, "verify");
         addRoute(router, "GET", this::listRepositories, REPOSITORY_PATH);
         addRoute(router, "GET", this::listRepositories, "/_snapshot");
         addRoute(router, "DELETE", this::unregisterRepository, REPOSITORY_PATH);
@@ -74,29 +74,50 @@ public final class SnapshotEndpoints {
                 .handleBlocking(request -> SnapshotService.callRepository(() -> handler.handleRequest(request)));
     }
 
-    private RestResponse registerRepository(RestRequest request) {
+    private RestResponse registerRepository(RestRequest request) throws IOException {
         ObjectNode body = request.parseJsonBody();
         String type = JsonFields.ofSupportedKeys("repository", body, "type", "settings")
                 .requireString("type");
-        if (!type.equals("fs")) {
-            throw StoreException.ofIllegalArgument("repository type [" + type + "] is not supported; use [fs]");
-        }
+        boolean verifiesAccess = request.getBooleanParameter("verify", true) && type.equals("s3");
         service.registerRepository(
-                request.getRequiredParameter("repository"),
-                JsonFields.ofSupportedKeys("settings", body.path("settings"), "location", "compress")
-                        .requireString("location"));
+                request.getRequiredParameter("repository"), parseLocation(type, body.path("settings")), verifiesAccess);
         return RestResponse.ofAcknowledged();
+    }
+
+    private static String parseLocation(String type, JsonNode settings) {
+        if (type.equals("s3")) {
+            JsonFields fields =
+                    JsonFields.ofSupportedKeys("settings", settings, "bucket", "base_path", "client", "compress");
+            fields.getChoice("client", "default");
+            return new S3Location(fields.requireString("bucket"), fields.getString("base_path", "")).toString();
+        }
+        if (!type.equals("fs")) {
+            throw StoreException.ofIllegalArgument("repository type [" + type + "] is not supported; use [fs] or [s3]");
+        }
+        String location = JsonFields.ofSupportedKeys("settings", settings, "location", "compress")
+                .requireString("location");
+        if (location.startsWith(BlobStores.S3_SCHEME)) {
+            throw StoreException.ofIllegalArgument("location [" + location + "] needs the repository type [s3]");
+        }
+        return location;
     }
 
     private RestResponse listRepositories(RestRequest request) {
         Map<String, String> locations = service.fetchLocations();
         ObjectNode response = Json.MAPPER.createObjectNode();
-        for (String name : selectByName(
-                locations.keySet(),
-                List::of,
-                request.getParameter("repository", ""),
-                SnapshotService::createMissingError)) {
-            response.putObject(name).put("type", "fs").putObject("settings").put("location", locations.get(name));
+        for (String name : NameSelection.selectNames(
+                locations.keySet(), request.getParameter("repository", ""), SnapshotService::createMissingError)) {
+            String location = Objects.requireNonNull(locations.get(name));
+            if (location.startsWith(BlobStores.S3_SCHEME)) {
+                S3Location s3Location = S3Location.parse(location);
+                response.putObject(name)
+                        .put("type", "s3")
+                        .putObject("settings")
+                        .put("bucket", s3Location.bucket())
+                        .put("base_path", s3Location.basePath());
+            } else {
+                response.putObject(name).put("type", "fs").putObject("settings").put("location", location);
+            }
         }
         return RestResponse.ofJson(response);
     }
@@ -107,23 +128,13 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse createSnapshot(RestRequest request) throws IOException {
-        JsonFields fields = JsonFields.ofSupportedKeys(
-                "snapshot", request.parseJsonBody(), "indices", GLOBAL_STATE_FIELD, VERIFY_FIELD);
+        SnapshotOptions options = SnapshotOptions.parse(request.parseJsonBody());
         CompletableFuture<Snapshot> completion = service.startSnapshot(
                 openRepository(request),
                 IndexNames.resolveDateMath(request.getRequiredParameter("snapshot")),
-                metadata ->
-                        selectIndices(
-                                        metadata.getIndices().stream()
-                                                .map(IndexMetadata::name)
-                                                .toList(),
-                                        fields,
-                                        request)
-                                .stream()
-                                .map(metadata::getIndex)
-                                .toList(),
-                fields.getBoolean(GLOBAL_STATE_FIELD, true),
-                fields.getBoolean(VERIFY_FIELD, true));
+                options,
+                null,
+                name -> authorizeIndex(request, Privilege.READ, name));
         return respondToStart(request, () -> renderSnapshot(completion.join()));
     }
 
@@ -158,11 +169,8 @@ public final class SnapshotEndpoints {
             RestRequest request, String repositoryName, Function<Snapshot, @Nullable ObjectNode> renderer)
             throws IOException {
         Repository repository = service.openRepository(repositoryName);
-        Set<String> names = Set.copyOf(selectByName(
-                repository.listSnapshotNames(),
-                List::of,
-                request.getParameter("snapshot", ""),
-                Repository::createMissingError));
+        Set<String> names = Set.copyOf(NameSelection.selectNames(
+                repository.listSnapshotNames(), request.getParameter("snapshot", ""), Repository::createMissingError));
         List<Map.Entry<Long, JsonNode>> rendered = new ArrayList<>();
         repository.visitSnapshots(names::contains, snapshot -> {
             ObjectNode description = renderer.apply(snapshot);
@@ -179,7 +187,7 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse deleteSnapshot(RestRequest request) throws IOException {
-        service.deleteSnapshot(openRepository(request), request.getRequiredParameter("snapshot"));
+        service.deleteSnapshots(openRepository(request), List.of(request.getRequiredParameter("snapshot")));
         return RestResponse.ofAcknowledged();
     }
 
@@ -189,14 +197,18 @@ public final class SnapshotEndpoints {
                 request.parseJsonBody(),
                 "indices",
                 GLOBAL_STATE_FIELD,
+                "ignore_unavailable",
                 "include_aliases",
                 "rename_pattern",
                 "rename_replacement");
         Repository repository = openRepository(request);
         Snapshot snapshot = repository.readSnapshot(request.getRequiredParameter("snapshot"));
         Map<String, String> targetNames = new TreeMap<>();
-        for (String name : selectIndices(
-                snapshot.indices().stream().map(Snapshot.Index::name).toList(), fields, request)) {
+        for (String name : NameSelection.selectIndices(
+                snapshot.indices().stream().map(Snapshot.Index::name).toList(),
+                fields.getStrings("indices"),
+                fields.getBoolean("ignore_unavailable", false))) {
+            authorizeIndex(request, Privilege.READ, name);
             String targetName = renameIndex(name, fields);
             authorizeIndex(request, Privilege.ADMIN, targetName);
             targetNames.put(name, targetName);
@@ -235,43 +247,7 @@ public final class SnapshotEndpoints {
         }
     }
 
-    /** A backing index is selected by its own name or by that of its data stream. */
-    private static List<String> selectIndices(List<String> indexNames, JsonFields fields, RestRequest request) {
-        List<String> selected = selectByName(
-                indexNames,
-                name -> List.of(name, IndexNames.getResourceName(name)),
-                String.join(",", fields.getStrings("indices")),
-                StoreException::ofIndexNotFound);
-        selected.forEach(name -> authorizeIndex(request, Privilege.READ, name));
-        return selected;
-    }
-
-    /** Applies a comma-separated list of names, patterns and {@code -exclusions}. An empty list selects everything. */
-    private static <T> List<T> selectByName(
-            Collection<T> candidates,
-            Function<T, List<String>> namesFunction,
-            String expression,
-            Function<String, StoreException> missingError) {
-        Set<T> selected = new LinkedHashSet<>();
-        for (String element : (expression.isEmpty() || expression.equals("_all") ? "*" : expression).split(",")) {
-            boolean exclusion = element.startsWith("-");
-            String pattern = exclusion ? element.substring(1) : element;
-            List<T> matches = candidates.stream()
-                    .filter(candidate ->
-                            namesFunction.apply(candidate).stream().anyMatch(name -> Wildcards.matches(pattern, name)))
-                    .toList();
-            if (exclusion) {
-                matches.forEach(selected::remove);
-            } else if (matches.isEmpty() && !Wildcards.isPattern(pattern)) {
-                throw missingError.apply(pattern);
-            } else {
-                selected.addAll(matches);
-            }
-        }
-        return List.copyOf(selected);
-    }
-
-    private static void authorizeIndex(RestRequest request, Privilege privilege, String indexName) {
+    static void authorizeIndex(RestRequest request, Privilege privilege, String indexName) {
         IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(privilege, name), indexName);
     }
 
@@ -308,6 +284,9 @@ public final class SnapshotEndpoints {
                 .distinct()
                 .forEach(rendered.putArray("data_streams")::add);
         rendered.putArray("failures");
+        if (snapshot.policyName() != null) {
+            rendered.putObject("metadata").put("policy", snapshot.policyName());
+        }
         return outcome.reason() == null ? rendered : rendered.put("reason", outcome.reason());
     }
 

@@ -3,6 +3,10 @@ package io.seqstore.rest.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.transport.BusyPolling;
@@ -15,9 +19,12 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,6 +35,9 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class HttpServerTest {
+    private final EventLoopGroup preferredLoops =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("preferred-io"), NioIoHandler.newFactory());
+
     private static final String JSON_HEADER = "Content-Type: application/json";
     private static final Pattern CONTENT_LENGTH = Pattern.compile("content-length: (\\d+)");
 
@@ -54,6 +64,17 @@ class HttpServerTest {
                     delayedRequest.complete(request);
                     return delayedResponse;
                 });
+        router.addRoute(Privilege.WRITE, "POST", "/_thread/{name}").handleAsync(request -> {
+            if (request.getRequiredParameter("name").equals("preferred")) {
+                request.setPreferredEventLoops(preferredLoops);
+            }
+            return CompletableFuture.completedFuture(
+                    RestResponse.ofText(200, Thread.currentThread().getName()));
+        });
+        router.addRoute(Privilege.WRITE, "POST", "/_write_thread")
+                .markAsDocumentWrite()
+                .handleAsync(_ -> CompletableFuture.completedFuture(
+                        RestResponse.ofText(200, Thread.currentThread().getName())));
         RequestFilter filter = (request, privilege) -> CompletableFuture.supplyAsync(() -> {
             if (privilege == Privilege.CLUSTER_ADMIN) {
                 throw new StoreException(401, "security_exception", "missing credential");
@@ -69,7 +90,7 @@ class HttpServerTest {
                 RequestResources.createForReads(limits, 1),
                 new HttpStatistics(),
                 new BusyPolling(1, 1));
-        server = new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null, services);
+        server = new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4, null, services);
     }
 
     @AfterEach
@@ -79,9 +100,10 @@ class HttpServerTest {
             socket.close();
         }
         server.close();
+        preferredLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
 
         for (RequestResources resources : List.of(services.writeResources(), services.readResources())) {
-            resources.workers().shutdownNow();
+            resources.workers().close();
             assertThat(resources.budget().getReservedBytes()).isZero();
         }
     }
@@ -103,6 +125,40 @@ class HttpServerTest {
                 .contains(" 406 ");
         assertThat(sendRequest(socket, "POST /_echo", "{", JSON_HEADER)).contains(" 400 ", "parse_exception");
         assertThat(sendRequest(socket, "not http", "", "no colon")).contains(" 400 ", "connection: close");
+    }
+
+    @Test
+    void movesAConnectionToThePreferredThreadAndBack() throws IOException {
+        startServer(Map.of());
+        Socket socket = openSocket();
+        String preferring = "POST /_thread/preferred HTTP/1.1\r\n\r\n";
+        String indifferent = "POST /_thread/any HTTP/1.1\r\n\r\n";
+        // Pipelined requests arrive while the channel has no event loop.
+        writeText(socket, (preferring.repeat(6) + indifferent.repeat(6)).repeat(3));
+        for (int index = 0; index < 36; index++) {
+            assertThat(readResponse(socket)).contains(index % 12 < 4 || index % 12 >= 10 ? "http-io" : "preferred-io");
+        }
+        for (int index = 0; index < 6; index++) {
+            assertThat(sendRequest(socket, "POST /_thread/preferred", ""))
+                    .contains(index < 4 ? "http-io" : "preferred-io");
+        }
+    }
+
+    @Test
+    void gathersSmallWritesOnOneOfTwoThreads() throws IOException {
+        startServer(Map.of());
+        List<Socket> connections = List.of(openSocket(), openSocket());
+        for (String path : List.of("/_thread/any", "/_write_thread", "/_thread/any")) {
+            Set<String> threadNames = new HashSet<>();
+            for (Socket socket : connections) {
+                String response = "";
+                for (int index = 0; index < 5; index++) {
+                    response = sendRequest(socket, "POST " + path, "");
+                }
+                threadNames.add(response.substring(response.indexOf("http-io")));
+            }
+            assertThat(threadNames).as(path).hasSize(path.equals("/_write_thread") ? 1 : 2);
+        }
     }
 
     @Test
@@ -181,9 +237,39 @@ class HttpServerTest {
     }
 
     @Test
+    void keepsMemoryForAnotherIndexDuringAFlood() throws IOException {
+        startServer(Map.of("http.max_in_flight_bytes", "1mb"));
+        for (int count = 1; count <= 14; count++) {
+            startDelayedBulk("flood");
+        }
+        assertThat(sendRequest(openSocket(), "POST /_delayed", createBulkBody("flood"), JSON_HEADER))
+                .contains(" 429 ", "index [flood]");
+
+        Socket socket = startDelayedBulk("quiet");
+        delayedResponse.complete(RestResponse.ofAcknowledged());
+        assertThat(readResponse(socket)).contains(" 200 ");
+    }
+
+    /** Returns once the request has reached its handler or has been refused. */
+    private Socket startDelayedBulk(String indexName) throws IOException {
+        long activeCount = services.statistics().activeRequests.sum();
+        Socket socket = openSocket();
+        writeRequest(socket, "POST /_delayed", createBulkBody(indexName).getBytes(UTF_8), JSON_HEADER);
+        while (services.statistics().activeRequests.sum() == activeCount
+                && socket.getInputStream().available() == 0) {
+            Thread.onSpinWait();
+        }
+        return socket;
+    }
+
+    private static String createBulkBody(String indexName) {
+        return String.format("%-65536s", "{\"create\":{\"_index\":\"" + indexName + "\"}}\n");
+    }
+
+    @Test
     void decompressesWritesWhileAllReadWorkersAreBusy() throws IOException {
         startServer(Map.of());
-        services.readResources().workers().execute(delayedResponse::join);
+        services.readResources().workers().execute(() -> "", 0, delayedResponse::join);
         assertThat(sendCompressedBody(openSocket(), "{}")).contains(" 200 ");
     }
 

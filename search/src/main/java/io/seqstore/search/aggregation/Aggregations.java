@@ -101,8 +101,14 @@ public final class Aggregations {
         if (type.equals("filter")) {
             return FiltersAggregation.ofSingleBucket(type, queryParser.parseQuery(body), children);
         }
-        JsonFields fields = new JsonFields(type, body);
         long nowMillis = queryParser.getNowMillis();
+        if (type.equals(AutoDateHistogramAggregation.TYPE)) {
+            if (!parent.type.isEmpty()) {
+                throw JsonFields.createError("[" + type + "] below [" + parent.type + "] is not supported");
+            }
+            return new AutoDateHistogramAggregation(body, children, nowMillis);
+        }
+        JsonFields fields = new JsonFields(type, body);
         Aggregation aggregation = switch (type) {
             case "terms" -> new TermsAggregation(fields, children);
             case "histogram" ->

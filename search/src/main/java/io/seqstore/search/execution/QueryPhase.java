@@ -7,6 +7,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.ShardAggregator;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.MatchLimit;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
@@ -16,6 +17,7 @@ import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitCounter;
 import io.seqstore.search.query.sort.TopHits;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,14 +51,16 @@ public final class QueryPhase {
             throws IOException {
         try (QueryContext context = new QueryContext(view, index, indexNames, source.nowMillis(), task)) {
             WireWriter encodedResult = new WireWriter();
-            view.runGuarded(
-                    () -> computeResult(shardIndex, context, documentLoader).writeTo(encodedResult));
-            mergeResult(encodedResult.toReader());
+            List<Hit> hits = new ArrayList<>();
+            view.runGuarded(() ->
+                    computeResult(shardIndex, context, documentLoader, hits).writeTo(encodedResult));
+            mergeResult(encodedResult.toReader(), hits, context.getFieldTypes());
         }
     }
 
+    /** Adds the sorted hits to {@code hits} instead of the result, and leaves the field types in {@code context}, which saves their encoding. */
     private QueryResult computeResult(
-            int shardIndex, QueryContext context, Function<long[], List<StoredDocument>> documentLoader)
+            int shardIndex, QueryContext context, Function<long[], List<StoredDocument>> documentLoader, List<Hit> hits)
             throws IOException {
         context.setKnownTypes(state.knownTypes());
         ShardAggregator aggregator =
@@ -76,9 +80,8 @@ public final class QueryPhase {
                 counter,
                 topHits);
         search.collectSegments();
-        QueryResult result =
-                new QueryResult(source, aggregator.buildResults(), context.getFieldErrors(), context.getFieldTypes());
-        result.hits = topHits == null ? List.of() : topHits.drainHits();
+        QueryResult result = new QueryResult(source, aggregator.buildResults(), context.getFieldErrors());
+        hits.addAll(topHits == null ? List.of() : topHits.drainHits());
         result.totalHits = counter.getShardCount();
         result.isTerminatedEarly = limitedQuery != null;
         result.maxScore = search.getMaxScore();
@@ -94,12 +97,15 @@ public final class QueryPhase {
     }
 
     private synchronized @Nullable Hit getBottomHit() {
-        return nodeResult.hits.size() == source.getWindowSize() ? nodeResult.hits.getLast() : null;
+        List<Hit> hits = nodeResult.getHits();
+        return hits.size() == source.getWindowSize() ? hits.getLast() : null;
     }
 
-    private synchronized void mergeResult(WireReader reader) {
+    private synchronized void mergeResult(WireReader reader, List<Hit> hits, FieldTypes fieldTypes) {
         try {
             nodeResult.mergeFrom(reader, task);
+            nodeResult.getFieldTypes().addAll(fieldTypes);
+            nodeResult.mergeHits(hits.iterator(), task);
         } catch (RuntimeException e) {
             mergeFailure = StoreException.from(e);
             throw e;

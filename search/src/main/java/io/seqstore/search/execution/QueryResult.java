@@ -6,32 +6,28 @@ import io.seqstore.search.aggregation.AggregationResults;
 import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.sort.Hit;
-import io.seqstore.search.query.sort.HitOrder;
-import java.util.ArrayList;
+import io.seqstore.search.query.sort.HitList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The outcome of the query phase on one shard, or merged over several. Not thread-safe. */
 public final class QueryResult {
     private final SearchSource source;
     private final AggregationResults aggregations;
-    List<Hit> hits = List.of();
+    private List<Hit> hits = List.of();
     long totalHits;
     float maxScore;
     int skippedShardCount;
     boolean isTerminatedEarly;
     private final FieldErrors fieldErrors;
-    private final FieldTypes fieldTypes;
+    private final FieldTypes fieldTypes = new FieldTypes();
 
     public QueryResult(SearchSource source) {
-        this(source, source.aggregations().createResults(), new FieldErrors(), new FieldTypes());
+        this(source, source.aggregations().createResults(), new FieldErrors());
     }
 
-    QueryResult(SearchSource source, AggregationResults aggregations, FieldErrors fieldErrors, FieldTypes fieldTypes) {
-        this.fieldTypes = fieldTypes;
+    QueryResult(SearchSource source, AggregationResults aggregations, FieldErrors fieldErrors) {
         this.fieldErrors = fieldErrors;
         this.source = source;
         this.aggregations = aggregations;
@@ -82,7 +78,8 @@ public final class QueryResult {
                 .writeBoolean(isTerminatedEarly);
         fieldErrors.writeTo(writer);
         fieldTypes.writeTo(writer);
-        aggregations.writeTo(writer.writeCollection(hits, Hit::writeTo));
+        HitList.writeHits(hits, writer);
+        aggregations.writeTo(writer);
     }
 
     public void mergeFrom(WireReader reader, SearchTask task) {
@@ -92,21 +89,17 @@ public final class QueryResult {
         isTerminatedEarly |= reader.readBoolean();
         fieldErrors.mergeFrom(reader);
         fieldTypes.mergeFrom(reader);
-        List<Hit> mergedHits = new ArrayList<>(reader.readList(Hit::readFrom));
-        if (!mergedHits.isEmpty()) {
-            mergedHits.addAll(hits);
-            mergedHits.sort(source.order());
-            if (source.order().collapses()) {
-                Map<@Nullable TypedValue, Hit> groups = HitOrder.createGroupMap();
-                mergedHits.removeIf(hit -> groups.putIfAbsent(hit.getGroup(), hit) != null);
-            }
-            mergedHits
-                    .subList(Math.min(mergedHits.size(), source.getWindowSize()), mergedHits.size())
-                    .clear();
+        mergeHits(HitList.readHits(reader, source.order()), task);
+        aggregations.mergeFrom(reader, task);
+    }
+
+    /** {@code addedHits} must be sorted. */
+    void mergeHits(Iterator<Hit> addedHits, SearchTask task) {
+        List<Hit> mergedHits = HitList.mergeHits(hits, addedHits, source.order(), source.getWindowSize());
+        if (mergedHits.size() > hits.size()) {
             task.reserveBytes(
                     (mergedHits.size() - hits.size()) * mergedHits.getFirst().estimateHeapBytes());
-            hits = mergedHits;
         }
-        aggregations.mergeFrom(reader, task);
+        hits = mergedHits;
     }
 }

@@ -72,8 +72,8 @@ public record SearchSource(
                 nowMillis);
         fields.getChoice("explain", "false");
         fields.getChoice("profile", "false");
-
-        fields.ignoreKeys("stats");
+        // The coordinator applies a slice by its choice of shards.
+        fields.ignoreKeys("stats", "slice");
         for (String key : List.of("script_fields", "runtime_mappings")) {
             if (body.path(key).isEmpty()) {
                 fields.ignoreKeys(key);

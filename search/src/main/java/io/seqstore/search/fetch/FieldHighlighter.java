@@ -26,7 +26,7 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
             if (text.length() <= field.getMapping().getIgnoreAbove()) {
                 addFragments(
                         text,
-                        terms.selectMatches(Token.analyzeText(field, analyzer, text, MAX_TOKEN_COUNT)),
+                        mergeOverlaps(terms.selectMatches(Token.analyzeText(field, analyzer, text, MAX_TOKEN_COUNT))),
                         fragments);
             }
         }
@@ -36,6 +36,24 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
                 .sorted(Comparator.comparingInt(fragment -> options.ordersByScore() ? 0 : fragment.index))
                 .map(Fragment::text)
                 .toList();
+    }
+
+    /** N-grams and the prefixes of a path overlap. */
+    private static List<Token> mergeOverlaps(List<Token> matches) {
+        List<Token> merged = new ArrayList<>();
+        for (Token match : matches) {
+            if (merged.isEmpty() || merged.getLast().endOffset() <= match.startOffset()) {
+                merged.add(match);
+            } else {
+                Token previous = merged.removeLast();
+                merged.add(new Token(
+                        previous.term(),
+                        previous.position(),
+                        previous.startOffset(),
+                        Math.max(previous.endOffset(), match.endOffset())));
+            }
+        }
+        return merged;
     }
 
     private void addFragments(String text, List<Token> matches, List<Fragment> fragments) {

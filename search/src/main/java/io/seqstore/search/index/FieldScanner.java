@@ -6,15 +6,17 @@ import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.document.TypeSelector;
 import io.seqstore.search.index.segment.IndexDirectory;
-import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.FieldProposal;
+import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.apache.lucene.index.NumericDocValues;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class FieldScanner {
     /** More than a copy leaves unindexed, unless it is rebuilding its index from operations whose fields are decided. */
     private static final int MAX_OPERATION_COUNT = 300_000;
+
+    private static final Mapping DISABLED_MAPPING = Mapping.parse("{\"enabled\":false}");
 
     private static final DocumentSink DISCARDING_SINK = new DocumentSink() {
         @Override
@@ -63,7 +67,7 @@ public final class FieldScanner {
             decidedSeqNo = -1;
         }
         wasLimitReached = fields.isLimitReached();
-        OperationParser parser = createParser(fields);
+        OperationParser parser = createParser(source::getMapping, fields);
         long coveredSeqNo = Math.max(decidedSeqNo, lastSeqNo - MAX_OPERATION_COUNT);
         if (view != null) {
             view.runGuarded(() -> parseFirstUntypedValues(view, fields, parser));
@@ -80,7 +84,7 @@ public final class FieldScanner {
     /**
      * Returns the type that release 0.1.0 gave to each dynamic path of this shard. That release recorded them in the commit
      * of the search index and, for the operations up to {@code compactedSeqNo}, in the {@code summary} of the history. The
-     * later operations are parsed.
+     * later operations of that release are parsed.
      */
     public synchronized List<FieldProposal> readRecordedFields(
             Path indexDirectory, byte[] summary, long compactedSeqNo, long lastSeqNo) {
@@ -90,7 +94,10 @@ public final class FieldScanner {
                 addRecordedFields(new WireReader(summary), fields);
             }
             long coveredSeqNo = Math.max(compactedSeqNo, addCommittedFields(indexDirectory, fields));
-            new OperationCursor(source, coveredSeqNo + 1, lastSeqNo).parseRemainingOperations(createParser(fields));
+            int mappingCount = source.getReleaseMappingCount();
+            OperationParser parser = createParser(
+                    version -> version < mappingCount ? source.getMapping(version) : DISABLED_MAPPING, fields);
+            new OperationCursor(source, coveredSeqNo + 1, lastSeqNo).parseRemainingOperations(parser);
             recordedFields = fields.getProposals();
         }
         return recordedFields;
@@ -124,7 +131,7 @@ public final class FieldScanner {
     /** Values that were past the field limit, or were indexed without a quorum, precede all unindexed ones. */
     private void parseFirstUntypedValues(SearchView view, DynamicFieldsBuilder fields, OperationParser parser)
             throws IOException {
-        for (SegmentLeaf segment : view.getFields().unsettledSegments()) {
+        for (IndexLeaf segment : view.getFields().unsettledSegments()) {
             if (fields.isLimitReached()) {
                 return;
             }
@@ -139,7 +146,7 @@ public final class FieldScanner {
         }
     }
 
-    private OperationParser createParser(DynamicFieldsBuilder fields) {
-        return new OperationParser(source::getMapping, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {});
+    private static OperationParser createParser(LongFunction<Mapping> mappings, DynamicFieldsBuilder fields) {
+        return new OperationParser(mappings, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {});
     }
 }

@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import static io.seqstore.search.mapping.KeyedFields.PREFIX_BYTES;
 
+import io.seqstore.search.index.segment.TermSetQuery;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
@@ -64,7 +65,8 @@ final class KeyedTerms {
                 lower == null ? prefix : addPrefix(lower),
                 upper == null ? nextPrefix : addPrefix(upper),
                 lower == null || includeLower,
-                upper != null && includeUpper);
+                upper != null && includeUpper,
+                TermSetQuery.REWRITE);
     }
 
     /** Returns the values without their prefix, with ordinals that start at 0. */

@@ -1,6 +1,7 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.search.index.segment.SourceFieldReader;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.Mapping;
@@ -9,7 +10,7 @@ import java.util.Collection;
 import java.util.List;
 
 /** What a {@link ShardIndex} is derived from: a copy's stable history and its index's mappings. Thread-safe. */
-public interface OperationSource {
+public interface OperationSource extends SourceFieldReader {
     /** Returns the first batches that overlap the inclusive range, in order; none only if no batch overlaps it. */
     List<Batch> readBatches(long fromSeqNo, long toSeqNo);
 
@@ -20,6 +21,11 @@ public interface OperationSource {
     Closeable retainHistory(long seqNo);
 
     Mapping getMapping(long mappingVersion);
+
+    /** While the index is upgrading, operations with a lower mapping version are those that release 0.1.0 wrote. */
+    default int getReleaseMappingCount() {
+        return 0;
+    }
 
     /** Returns the same object until the mapping, the dynamic fields or the field limit change. */
     FieldCatalog getCatalog();

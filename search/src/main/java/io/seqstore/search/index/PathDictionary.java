@@ -1,6 +1,6 @@
 package io.seqstore.search.index;
 
-import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
@@ -17,8 +17,8 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
 /** The terms of one of the {@link KeyedFields} in some segments, those of deleted documents included. */
-record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
-    static PathDictionary ofUntypedPaths(List<SegmentLeaf> segments) {
+record PathDictionary(List<IndexLeaf> segments, FieldMapping field) {
+    static PathDictionary ofUntypedPaths(List<IndexLeaf> segments) {
         return new PathDictionary(segments, KeyedFields.UNTYPED_PATHS);
     }
 
@@ -58,7 +58,7 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
     }
 
     /** Returns the first live document of {@code segment} for each untyped path that {@code filter} accepts. */
-    static BitSet findFirstDocuments(SegmentLeaf segment, Predicate<String> filter) {
+    static BitSet findFirstDocuments(IndexLeaf segment, Predicate<String> filter) {
         BitSet documents = new BitSet();
         Bits liveDocuments = segment.getLiveDocs();
         var _ = ofUntypedPaths(List.of(segment)).searchTerms(new BytesRef(), terms -> {
@@ -86,7 +86,7 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
     private boolean searchTerms(BytesRef start, TermsPredicate predicate) {
         String name = field.getIndexedName();
         try {
-            for (SegmentLeaf segment : segments) {
+            for (IndexLeaf segment : segments) {
                 Terms terms = segment.terms(name);
                 TermsEnum iterator = terms == null ? TermsEnum.EMPTY : terms.iterator();
                 if (iterator.seekCeil(start) != TermsEnum.SeekStatus.END && predicate.test(iterator)) {

@@ -1,25 +1,27 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentInfo;
-import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.KeyedFields;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.FieldInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the segments of one copy with the catalog of their index. A segment is <em>unsettled</em> if it has an untyped
- * value at a path that has a type or can get one, or a field that the catalog lacks. Searches that need such a path are
- * refused until the segment is indexed again or the catalog catches up. Both conditions are read from the segment itself,
- * so they survive merges, transfers and restarts. Thread-safe.
+ * value at a path that has a type or can get one, an untyped value that was indexed before a container above it, or a field
+ * that the catalog lacks. Searches that need such a path are refused until the segment is indexed again or the catalog
+ * catches up. All conditions are read from the segment itself, so they survive merges, transfers and restarts. Thread-safe.
  */
 final class TypeVerifier {
     /** @param settledCatalog a catalog under which all untyped paths of the segment are past the field limit */
@@ -40,12 +42,12 @@ final class TypeVerifier {
     }
 
     /** Such a segment becomes visible only after the catalog has its fields. */
-    synchronized void recordLocalSegment(SegmentLeaf segment, boolean mayHaveUntypedValues) {
+    synchronized void recordLocalSegment(IndexLeaf segment, boolean mayHaveUntypedValues) {
         states.put(segment.getInfo(), new State(mayHaveUntypedValues, null));
     }
 
     /** Returns whether every value of {@code segment} is known to be in a field of the catalog. */
-    synchronized boolean isTyped(SegmentLeaf segment) {
+    synchronized boolean isTyped(IndexLeaf segment) {
         State state = states.get(segment.getInfo());
         return state != null && !state.hasUntypedValues;
     }
@@ -57,8 +59,8 @@ final class TypeVerifier {
     }
 
     /** Finds the unsettled ones among new local segments, so that they need no search to be indexed again. */
-    synchronized void verifyUntypedValues(List<SegmentLeaf> segments, FieldCatalog catalog) {
-        for (SegmentLeaf segment : segments) {
+    synchronized void verifyUntypedValues(List<? extends IndexLeaf> segments, FieldCatalog catalog) {
+        for (IndexLeaf segment : segments) {
             State state = states.get(segment.getInfo());
             if (state != null && !hasSettledValues(segment, state, catalog)) {
                 foundUnsettledSegment = true;
@@ -76,10 +78,10 @@ final class TypeVerifier {
             committedTypedSegments.forEach(info -> states.put(info, new State(false, null)));
         }
         committedTypedSegments = List.of();
-        List<SegmentLeaf> untypedSegments = new ArrayList<>();
-        List<SegmentLeaf> unsettledSegments = new ArrayList<>();
+        List<IndexLeaf> untypedSegments = new ArrayList<>();
+        List<IndexLeaf> unsettledSegments = new ArrayList<>();
         Set<String> unknownNames = new HashSet<>();
-        for (SegmentLeaf segment : snapshot.segments) {
+        for (IndexLeaf segment : snapshot.readers) {
             State state = states.get(segment.getInfo());
             List<String> names = state == null ? findUnknownNames(segment, catalog) : List.of();
             if (state == null) {
@@ -95,23 +97,25 @@ final class TypeVerifier {
             if (!names.isEmpty() || !hasSettledValues(segment, state, catalog)) {
                 unsettledSegments.add(segment);
                 unknownNames.addAll(names);
+                unknownNames.addAll(findLaterContainers(segment, catalog));
             }
         }
         foundUnsettledSegment = !unsettledSegments.isEmpty();
-        return new ViewFields(catalog, snapshot.segments, untypedSegments, unsettledSegments, unknownNames);
+        return new ViewFields(catalog, snapshot.readers, untypedSegments, unsettledSegments, unknownNames);
     }
 
-    private boolean hasSettledValues(SegmentLeaf segment, State state, FieldCatalog catalog) {
+    private boolean hasSettledValues(IndexLeaf segment, State state, FieldCatalog catalog) {
         if (!state.hasUntypedValues || catalog.equals(state.settledCatalog)) {
             return true;
         }
         PathDictionary paths = PathDictionary.ofUntypedPaths(List.of(segment));
         boolean settled = catalog.isLimitReached()
                 ? Stream.concat(
-                                catalog.getMapping().getFields().stream(),
-                                catalog.getDynamicFields().listVariants().stream())
-                        .noneMatch(field -> paths.hasPath(field.name())
-                                || (field.isFlattened() && paths.hasPrefix(field.name() + ".")))
+                                        catalog.getMapping().getFields().stream(),
+                                        catalog.getDynamicFields().listVariants().stream())
+                                .noneMatch(field -> paths.hasPath(field.name())
+                                        || (field.isFlattened() && paths.hasPrefix(field.name() + ".")))
+                        && findLaterContainers(segment, catalog).isEmpty()
                 : !paths.hasPrefix("");
         if (settled) {
             states.put(segment.getInfo(), new State(true, catalog));
@@ -119,7 +123,18 @@ final class TypeVerifier {
         return settled;
     }
 
-    private static List<String> findUnknownNames(SegmentLeaf segment, FieldCatalog catalog) {
+    /** Returns the dynamic containers that did not exist when untyped values below them were indexed. */
+    private static List<String> findLaterContainers(IndexLeaf segment, FieldCatalog catalog) {
+        PathDictionary parents = new PathDictionary(List.of(segment), KeyedFields.UNTYPED_PARENTS);
+        List<FieldMapping> containers = catalog.getDynamicFields().getContainers();
+        return containers.stream()
+                .map(FieldMapping::name)
+                .filter(path -> LongStream.range(0, KeyedFields.countContainers(containers, path))
+                        .anyMatch(count -> parents.hasPrefix(KeyedFields.createParentTerm(path, count))))
+                .toList();
+    }
+
+    private static List<String> findUnknownNames(IndexLeaf segment, FieldCatalog catalog) {
         List<String> names = new ArrayList<>();
         for (FieldInfo info : segment.getFieldInfos()) {
             String name = info.name.substring(0, info.name.lastIndexOf('#'));

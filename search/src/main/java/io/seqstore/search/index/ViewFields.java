@@ -3,7 +3,7 @@ package io.seqstore.search.index;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
-import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.mapping.DynamicRules;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
@@ -24,13 +24,13 @@ import org.apache.lucene.util.BytesRef;
  * Resolves field names in one view: through the catalog, and else through the {@link KeyedFields} of its segments. A name
  * or pattern whose values are in an unsettled segment, as {@link TypeVerifier} defines that, throws status 503.
  *
- * @param unknownNames the fields that segments have and the catalog lacks
+ * @param unknownNames the paths at and below which segments have values that the catalog would index otherwise
  */
 public record ViewFields(
         FieldCatalog catalog,
-        List<SegmentLeaf> segments,
-        List<SegmentLeaf> untypedSegments,
-        List<SegmentLeaf> unsettledSegments,
+        List<IndexLeaf> segments,
+        List<IndexLeaf> untypedSegments,
+        List<IndexLeaf> unsettledSegments,
         Set<String> unknownNames) {
     public static final String UNDECIDED_ERROR_TYPE = "field_type_undecided_exception";
 
@@ -39,19 +39,26 @@ public record ViewFields(
         if (name.equals(KeyedFields.UNTYPED_NAME)) {
             return List.of(new SearchField(KeyedFields.UNTYPED_TEXT));
         }
-        List<SearchField> variants = new ArrayList<>();
-        catalog.getVariants(name).forEach(field -> variants.add(new SearchField(field)));
         if (FieldCatalog.isMetadataName(name)) {
-            return variants;
+            return catalog.getVariants(name).stream().map(SearchField::new).toList();
         }
-        String path = catalog.resolveAlias(name);
+        for (String path : catalog.listCandidatePaths(name)) {
+            List<SearchField> variants = getPathVariants(name, path);
+            if (!variants.isEmpty()) {
+                return variants;
+            }
+        }
+        return List.of();
+    }
+
+    private List<SearchField> getPathVariants(String name, String path) {
+        List<SearchField> variants = new ArrayList<>();
+        catalog.getPathVariants(path).forEach(field -> variants.add(new SearchField(field)));
         if (!unsettledSegments.isEmpty()) {
             // A field without variants can be a flattened field, or a key of one.
             boolean mayBeFlattened =
                     variants.isEmpty() || variants.getFirst().getMapping().isFlattened();
-            boolean isUnknown = variants.isEmpty()
-                    ? streamPathAndAncestors(path).anyMatch(unknownNames::contains)
-                    : unknownNames.contains(path);
+            boolean isUnknown = streamPathAndAncestors(path).anyMatch(unknownNames::contains);
             requireSettled(name, path, mayBeFlattened && hasUndecidedPath(path + "."), isUnknown);
         }
         FieldMapping flattened = catalog.findFlattenedField(path);
@@ -70,12 +77,14 @@ public record ViewFields(
     /** Returns the names in the catalog that match {@code pattern}. */
     public List<String> expandPattern(String pattern) {
         if (!unsettledSegments.isEmpty()) {
-            String prefix = getLiteralPrefix(pattern);
-            requireSettled(
-                    pattern,
-                    prefix,
-                    hasUndecidedPath(prefix),
-                    unknownNames.stream().anyMatch(name -> name.startsWith(prefix) || prefix.startsWith(name + ".")));
+            for (String prefix : catalog.listPassthroughPaths(getLiteralPrefix(pattern))) {
+                requireSettled(
+                        pattern,
+                        prefix,
+                        hasUndecidedPath(prefix),
+                        unknownNames.stream()
+                                .anyMatch(name -> name.startsWith(prefix) || prefix.startsWith(name + ".")));
+            }
         }
         return catalog.listFieldNames().stream()
                 .filter(name -> Wildcards.matches(pattern, name))

@@ -1,5 +1,7 @@
 package io.seqstore.search.mapping;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.StoreException;
 import java.util.Map;
 import java.util.TreeSet;
@@ -11,7 +13,7 @@ import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 
-/** The built-in analyzers. They are shared and thread-safe; do not close them. */
+/** The built-in and custom analyzers. They are shared and thread-safe; do not close them. */
 public final class Analyzers {
     public static final String STANDARD = "standard";
 
@@ -23,14 +25,18 @@ public final class Analyzers {
             Map.entry("stop", new StopAnalyzer(EnglishAnalyzer.ENGLISH_STOP_WORDS_SET)),
             Map.entry("english", new EnglishAnalyzer()));
 
+    private static final LoadingCache<String, Analyzer> CUSTOM_ANALYZERS =
+            Caffeine.newBuilder().maximumSize(1000).build(CustomAnalyzer::parse);
+
     private Analyzers() {}
 
-    /** Throws a status 400 error for an unknown {@code name}. */
+    /** Takes a built-in name or a binding of {@link AnalysisSettings}, and throws a status 400 error for any other. */
     public static Analyzer getAnalyzer(String name) {
-        Analyzer analyzer = ANALYZERS.get(name);
+        Analyzer analyzer = AnalysisSettings.isBinding(name) ? CUSTOM_ANALYZERS.get(name) : ANALYZERS.get(name);
         if (analyzer == null) {
-            throw StoreException.ofIllegalArgument(
-                    "analyzer [" + name + "] is not supported, expected one of " + new TreeSet<>(ANALYZERS.keySet()));
+            throw StoreException.ofIllegalArgument("analyzer [" + name
+                    + "] is not supported, expected a definition in index.analysis.analyzer or one of "
+                    + new TreeSet<>(ANALYZERS.keySet()));
         }
         return analyzer;
     }

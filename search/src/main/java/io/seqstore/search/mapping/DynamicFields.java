@@ -97,7 +97,7 @@ public final class DynamicFields {
     }
 
     /** Returns the types that decide what happens to the paths below them, outer ones first. */
-    List<FieldMapping> getContainers() {
+    public List<FieldMapping> getContainers() {
         return containers;
     }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,10 @@ public final class FieldCatalog {
     public static boolean isMetadataName(String name) {
         return switch (name) {
             case "_id", "_index", "_ignored", "_routing", "_seq_no", "_source", "_version", "_primary_term" -> true;
-            case KeyedFields.FLATTENED_PATHS_NAME, KeyedFields.UNTYPED_NAME, KeyedFields.VALUES_NAME -> true;
+            case KeyedFields.FLATTENED_PATHS_NAME,
+                    KeyedFields.UNTYPED_NAME,
+                    KeyedFields.UNTYPED_PARENTS_NAME,
+                    KeyedFields.VALUES_NAME -> true;
             default -> false;
         };
     }
@@ -83,18 +87,40 @@ public final class FieldCatalog {
 
     /** Returns the names of all fields, multi-fields and aliases, without the metadata fields. */
     public Set<String> listFieldNames() {
-        Set<String> names = new LinkedHashSet<>();
-        mapping.getFields().forEach(field -> addNames(field, names));
-        dynamicFields.getFields().forEach(field -> field.variants().forEach(variant -> addNames(variant, names)));
-        mapping.getAliases().keySet().stream()
-                .filter(alias -> !getVariants(alias).isEmpty())
-                .forEach(names::add);
+        Set<String> names = listFieldPaths();
+        names.addAll(listAliasNames());
         return names;
     }
 
-    /** Returns the target of an alias, or else {@code name}. */
-    public String resolveAlias(String name) {
-        return mapping.getAliases().getOrDefault(name, name);
+    private Set<String> listFieldPaths() {
+        Set<String> paths = new LinkedHashSet<>();
+        mapping.getFields().forEach(field -> addNames(field, paths));
+        dynamicFields.getFields().forEach(field -> field.variants().forEach(variant -> addNames(variant, paths)));
+        return paths;
+    }
+
+    /** Returns the aliases that have a target, and the short names of the members of passthrough objects. */
+    public List<String> listAliasNames() {
+        Stream<String> shortNames = mapping.getPassthroughPaths().stream()
+                .flatMap(objectPath -> listFieldPaths().stream()
+                        .filter(path -> path.startsWith(objectPath + "."))
+                        .map(path -> path.substring(objectPath.length() + 1)));
+        return Stream.concat(mapping.getAliases().keySet().stream(), shortNames)
+                .filter(name -> !isMetadataName(name) && !getVariants(name).isEmpty())
+                .toList();
+    }
+
+    /** Returns the paths that {@code name} can refer to, by descending precedence. */
+    public List<String> listCandidatePaths(String name) {
+        String target = mapping.getAliases().get(name);
+        return target != null ? List.of(target) : listPassthroughPaths(name);
+    }
+
+    /** Returns {@code name}, and then its path in each passthrough object. */
+    public List<String> listPassthroughPaths(String name) {
+        List<String> paths = new ArrayList<>(List.of(name));
+        mapping.getPassthroughPaths().forEach(objectPath -> paths.add(objectPath + "." + name));
+        return paths;
     }
 
     /** Returns the variants of a field, multi-field, alias or metadata field. The first is its type. */
@@ -103,8 +129,18 @@ public final class FieldCatalog {
             case "_ignored" -> List.of(IGNORED);
             case "_routing" -> List.of(ROUTING);
             case "_seq_no" -> List.of(SEQ_NO);
-            default -> collectVariants(resolveAlias(name));
+            default -> findFirstVariants(listCandidatePaths(name));
         };
+    }
+
+    private List<FieldMapping> findFirstVariants(List<String> paths) {
+        for (String path : paths) {
+            List<FieldMapping> variants = getPathVariants(path);
+            if (!variants.isEmpty()) {
+                return variants;
+            }
+        }
+        return List.of();
     }
 
     /** Returns the flattened field of which {@code path} is a key. */
@@ -118,7 +154,8 @@ public final class FieldCatalog {
                 .anyMatch(parent -> parent.multiFields().contains(field));
     }
 
-    private List<FieldMapping> collectVariants(String name) {
+    /** As {@link #getVariants}, for a path that is not an alias. */
+    public List<FieldMapping> getPathVariants(String name) {
         List<FieldMapping> variants = new ArrayList<>(1);
         collectMatches(name, name, variants);
         return variants;
@@ -134,13 +171,17 @@ public final class FieldCatalog {
         if (explicitField != null) {
             addMatches(explicitField, name, variants);
         }
-        dynamicFields.getVariants(path).forEach(field -> addMatches(field, name, variants));
+        List<FieldMapping> dynamicVariants = dynamicFields.getVariants(path);
+        dynamicVariants.forEach(field -> addMatches(field.asVariantOf(dynamicVariants.getFirst()), name, variants));
     }
 
     private static void addMatches(FieldMapping field, String name, List<FieldMapping> variants) {
         if (!field.name().equals(name)) {
             field.multiFields().forEach(multiField -> addMatches(multiField, name, variants));
-        } else if (!field.isObject() && variants.stream().noneMatch(variant -> variant.kind() == field.kind())) {
+        } else if (!field.isObject()
+                && variants.stream()
+                        .noneMatch(
+                                variant -> variant.kind() == field.kind() && variant.pathKind() == field.pathKind())) {
             variants.add(field);
         }
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the full dotted path
  * @param typeName the Elasticsearch type, such as "integer" or "match_only_text"
  * @param definition the field's JSON in the mapping; never modified
+ * @param pathKind for a further variant of a dynamic path, the kind of the path's type; see {@link #asVariantOf}
  */
 public record FieldMapping(
         String name,
@@ -23,13 +25,14 @@ public record FieldMapping(
         FieldKind kind,
         DateFormat dateFormat,
         List<FieldMapping> multiFields,
-        JsonNode definition) {
+        JsonNode definition,
+        @Nullable FieldKind pathKind) {
     /** The second group tunes Elasticsearch's storage and does not change which documents match. */
     private static final Set<String> PARAMETERS =
             Set.of(("type index doc_values fields format locale analyzer search_analyzer "
                             + "normalizer norms ignore_above null_value coerce copy_to scaling_factor value position_increment_gap "
                             + "store meta ignore_malformed eager_global_ordinals index_options index_phrases index_prefixes "
-                            + "term_vector fielddata time_series_dimension time_series_metric")
+                            + "term_vector fielddata time_series_dimension time_series_metric synthetic_source_keep")
                     .split(" "));
 
     /** Parses and validates the definition of the field {@code name}, or throws a status 400 error. */
@@ -47,7 +50,8 @@ public record FieldMapping(
         }
         List<FieldMapping> multiFields = new ArrayList<>();
         definition.path("fields").forEachEntry((key, value) -> multiFields.add(parse(name + "." + key, value)));
-        FieldMapping field = new FieldMapping(name, typeName, kind, dateFormat, List.copyOf(multiFields), definition);
+        FieldMapping field =
+                new FieldMapping(name, typeName, kind, dateFormat, List.copyOf(multiFields), definition, null);
         field.validateValues();
         return field;
     }
@@ -61,7 +65,8 @@ public record FieldMapping(
                         FieldKind.UNINDEXED,
                         DateFormat.DEFAULT,
                         List.of(),
-                        definition)
+                        definition,
+                        null)
                 : parse(name, definition);
     }
 
@@ -106,9 +111,8 @@ public record FieldMapping(
     private void validateValues() {
         Analyzers.getAnalyzer(getAnalyzerName());
         Analyzers.getAnalyzer(getSearchAnalyzerName());
-        if (definition.hasNonNull("normalizer") && !isLowercased()) {
-            throw Mapping.createError("normalizer " + definition.get("normalizer") + " of field [" + name
-                    + "] is not supported, expected \"lowercase\"");
+        if (hasNormalizer()) {
+            getNormalizer();
         }
         if (kind == FieldKind.TEXT && definition.path("index_options").asText().equals("docs")) {
             throw Mapping.createError("index_options=[docs] of text field [" + name + "] is not supported");
@@ -124,9 +128,19 @@ public record FieldMapping(
         }
     }
 
+    /**
+     * Returns this field as it is indexed at a path of {@code type}. A variant holds what the type cannot coerce, so its
+     * values are valid only under that type, and its indexed name says so.
+     */
+    public FieldMapping asVariantOf(FieldMapping type) {
+        return kind == type.kind
+                ? this
+                : new FieldMapping(name, typeName, kind, dateFormat, multiFields, definition, type.kind);
+    }
+
     /** Returns the name in the search index, where one path can hold values of several kinds. */
     public String getIndexedName() {
-        return name + "#" + kind.name().toLowerCase(Locale.ROOT);
+        return name + "#" + (pathKind == null ? kind.name() : kind + "/" + pathKind).toLowerCase(Locale.ROOT);
     }
 
     public boolean isSearchable() {
@@ -164,14 +178,22 @@ public record FieldMapping(
         return typeName.equals("text");
     }
 
-    /** Returns whether the field has the lowercase normalizer. */
-    public boolean isLowercased() {
-        return definition.path("normalizer").asText().equals("lowercase");
+    public boolean hasNormalizer() {
+        return definition.hasNonNull(AnalysisSettings.NORMALIZER);
+    }
+
+    private Analyzer getNormalizer() {
+        String reference = definition.path(AnalysisSettings.NORMALIZER).asText();
+        if (!reference.equals("lowercase") && !AnalysisSettings.isBinding(reference)) {
+            throw Mapping.createError("normalizer [" + reference + "] of field [" + name
+                    + "] is not supported, expected [lowercase] or a definition in index.analysis.normalizer");
+        }
+        return Analyzers.getAnalyzer(reference.equals("lowercase") ? Analyzers.STANDARD : reference);
     }
 
     /** Returns the term for {@code text} after the field's normalizer, if it has one. */
     public BytesRef normalizeTerm(String text) {
-        return isLowercased() ? Analyzers.getAnalyzer(Analyzers.STANDARD).normalize(name, text) : new BytesRef(text);
+        return hasNormalizer() ? getNormalizer().normalize(name, text) : new BytesRef(text);
     }
 
     public boolean isCoercing() {

@@ -1,6 +1,7 @@
 package io.seqstore.search.mapping;
 
 import io.seqstore.common.Json;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -13,6 +14,7 @@ public final class KeyedFields {
     static final String FLATTENED_PATHS_NAME = "_flattened_paths";
     static final String VALUES_NAME = "_keyed_values";
     public static final String UNTYPED_NAME = "_untyped";
+    static final String UNTYPED_PARENTS_NAME = "_untyped_parents";
 
     /** 84 bits of hash, so that a collision among a billion paths has a probability below 10^-7. */
     public static final int PREFIX_BYTES = 12;
@@ -21,6 +23,9 @@ public final class KeyedFields {
     public static final FieldMapping FLATTENED_PATHS = FieldCatalog.createField(FLATTENED_PATHS_NAME, "keyword");
 
     public static final FieldMapping UNTYPED_PATHS = FieldCatalog.createField(UNTYPED_NAME, "keyword");
+
+    /** The {@link #createParentTerm} of each untyped path that has a parent. */
+    public static final FieldMapping UNTYPED_PARENTS = FieldCatalog.createField(UNTYPED_PARENTS_NAME, "keyword");
 
     /** Every untyped value as text without a prefix, for queries on all fields. */
     public static final FieldMapping UNTYPED_TEXT = FieldCatalog.createField(UNTYPED_NAME, "text");
@@ -44,6 +49,22 @@ public final class KeyedFields {
             prefix[index] = (byte) ((hash[index % 2] >>> (7 * (index / 2))) & 0x7F);
         }
         return prefix;
+    }
+
+    /**
+     * Returns a term that records how many dynamic containers were at or above {@code parentPath} when a value below it was
+     * indexed. It is also the prefix of the terms of deeper parents.
+     */
+    public static String createParentTerm(String parentPath, long containerCount) {
+        return containerCount + ":" + parentPath + ".";
+    }
+
+    /** Returns how many of {@code containers} are at or above {@code path}. */
+    public static long countContainers(List<FieldMapping> containers, String path) {
+        String prefix = path + ".";
+        return containers.stream()
+                .filter(container -> prefix.startsWith(container.name() + "."))
+                .count();
     }
 
     /** Returns the segment field that has the terms of {@code field}. */

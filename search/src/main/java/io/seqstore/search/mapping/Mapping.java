@@ -9,7 +9,9 @@ import io.seqstore.common.StoreException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +26,12 @@ public final class Mapping {
     /** The dynamic fields of a snapshot's index, so that the restored documents get the types that they had. */
     private static final String RESTORED_FIELDS = "_restored_fields";
 
+    static final String PASSTHROUGH_TYPE = "passthrough";
     static final Set<String> OBJECT_PARAMETERS =
             Set.of("type properties dynamic enabled subobjects include_in_parent include_in_root".split(" "));
+    /** They tune Elasticsearch's storage, and a field can have them too. */
+    private static final List<String> STORAGE_PARAMETERS = List.of("synthetic_source_keep", "time_series_dimension");
+
     private static final Set<String> ROOT_PARAMETERS =
             Set.of(("properties dynamic enabled subobjects dynamic_templates "
                             + "date_detection numeric_detection dynamic_date_formats _meta _source _routing _data_stream_timestamp "
@@ -44,6 +50,11 @@ public final class Mapping {
     private final Map<String, ObjectMode> objectModes = new HashMap<>();
     /** Whether the values of each nested object are also those of the root document. */
     private final Map<String, Boolean> nestedInclusions = new HashMap<>();
+
+    /** The objects without subobjects. The root is "". */
+    private final Set<String> flatObjects = new HashSet<>();
+    /** The paths of the passthrough objects, by descending priority. */
+    private final SortedMap<Integer, String> passthroughPaths = new TreeMap<>(Comparator.reverseOrder());
 
     private final List<FieldMapping> restoredFields = new ArrayList<>();
     private final ObjectMode rootMode;
@@ -100,6 +111,8 @@ public final class Mapping {
         aliases.putAll(base.aliases);
         objectModes.putAll(base.objectModes);
         nestedInclusions.putAll(base.nestedInclusions);
+        flatObjects.addAll(base.flatObjects);
+        passthroughPaths.putAll(base.passthroughPaths);
         for (FieldMapping container : containers) {
             if (!isDefined(container.name())) {
                 addProperty(container.name(), container.definition(), getObjectMode(container.name()));
@@ -185,6 +198,24 @@ public final class Mapping {
         return Collections.unmodifiableMap(aliases);
     }
 
+    /** Returns the objects whose members can also be named without the object's path, by descending priority. */
+    public Collection<String> getPassthroughPaths() {
+        return Collections.unmodifiableCollection(passthroughPaths.values());
+    }
+
+    /** Returns whether {@code path} is below an object without subobjects, where a prefix of a name is not an object. */
+    public boolean isFlatName(String path) {
+        return !flatObjects.isEmpty() && flatObjects.contains(findEnclosingObject(path));
+    }
+
+    private String findEnclosingObject(String path) {
+        String ancestor = getParentPath(path);
+        while (!ancestor.isEmpty() && !flatObjects.contains(ancestor)) {
+            ancestor = getParentPath(ancestor);
+        }
+        return ancestor;
+    }
+
     public boolean hasFlattenedField() {
         return objectModes.containsValue(ObjectMode.FLATTENED);
     }
@@ -224,9 +255,10 @@ public final class Mapping {
         return objectModes.getOrDefault(findAncestor(path, objectModes), rootMode);
     }
 
-    /** Returns the leaf field whose path is a proper prefix of {@code path}. */
+    /** Returns the leaf field whose path is a proper prefix of {@code path}. Among flat names, only a container encloses others. */
     public @Nullable FieldMapping findEnclosingField(String path) {
-        return fields.get(findAncestor(getParentPath(path), fields));
+        FieldMapping field = fields.get(findAncestor(getParentPath(path), fields));
+        return field != null && !field.isContainer() && isFlatName(field.name()) ? null : field;
     }
 
     /** Returns the longest of {@code path} and its ancestors that is a key of {@code definitions}, or "". */
@@ -249,8 +281,10 @@ public final class Mapping {
 
     private ObjectMode addObject(String prefix, JsonNode object, ObjectMode inheritedMode) {
         ObjectMode mode = parseMode(object, inheritedMode);
-        if (!object.path("subobjects").asText("true").equals("true")) {
-            throw createError("subobjects=" + object.get("subobjects") + " is not supported");
+        if (MappingMerger.hasFlatNames(object)) {
+            flatObjects.add(getParentPath(prefix));
+        } else if (!object.path("subobjects").asText("true").equals("true")) {
+            throw createError("subobjects=" + object.get("subobjects") + " is not supported, expected true or false");
         }
         object.path("properties").forEachEntry((name, definition) -> addProperty(prefix + name, definition, mode));
         return mode;
@@ -258,6 +292,11 @@ public final class Mapping {
 
     private void addProperty(String path, JsonNode definition, ObjectMode parentMode) {
         String typeName = MappingMerger.getTypeName(definition);
+        if (parentMode != ObjectMode.DYNAMIC && isFlatName(path)) {
+            // A document may spell the name as objects, which would otherwise be skipped as unmapped.
+            Stream.iterate(getParentPath(path), this::isImpliedObject, Mapping::getParentPath)
+                    .forEach(prefix -> objectModes.putIfAbsent(prefix, parentMode));
+        }
         if (typeName.equals("nested")) {
             nestedInclusions.put(
                     path,
@@ -265,12 +304,29 @@ public final class Mapping {
                             || (definition.path("include_in_parent").asBoolean() && !isHiddenByNesting(path)));
         }
         if (MappingMerger.isObjectDefinition(definition)) {
-            validateParameters(definition, OBJECT_PARAMETERS, "object [" + path + "]");
+            ObjectNode parameters = Json.MAPPER.createObjectNode().setAll((ObjectNode) definition);
+            if (typeName.equals(PASSTHROUGH_TYPE)) {
+                addPassthroughObject(path, parameters.remove("priority"));
+            }
+            validateParameters(parameters.remove(STORAGE_PARAMETERS), OBJECT_PARAMETERS, "object [" + path + "]");
             objectModes.put(path, addObject(path + ".", definition, parentMode));
         } else if (typeName.equals("alias")) {
             aliases.put(path, definition.path("path").asText());
         } else {
             addField(FieldMapping.parse(path, definition), parentMode);
+        }
+    }
+
+    private boolean isImpliedObject(String path) {
+        return !path.isEmpty() && isFlatName(path);
+    }
+
+    private void addPassthroughObject(String path, @Nullable JsonNode priority) {
+        if (priority == null
+                || priority.asInt(-1) < 0
+                || passthroughPaths.putIfAbsent(priority.asInt(), path) != null) {
+            throw createError("passthrough object [" + path + "] has priority=" + priority
+                    + ", expected a non-negative integer that no other passthrough object has");
         }
     }
 

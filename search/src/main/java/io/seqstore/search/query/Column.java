@@ -95,7 +95,7 @@ public final class Column {
     public boolean hasValues() {
         return isDense()
                 || source.missingValue != null
-                || terms.getValueCount() > 0
+                || terms.cost() > 0
                 || Arrays.stream(numbers).anyMatch(variant -> variant.cost() > 0);
     }
 

@@ -49,12 +49,27 @@ record FieldPatterns(List<String> patterns) {
     Query combineFields(QueryContext context, float tieBreaker, Function<String, @Nullable Query> factory) {
         Map<String, Float> boosts = resolveBoosts(context);
         List<Query> queries = new ArrayList<>();
+        boolean skipsEmptyFields = selectsAllFields(context);
         boosts.forEach((name, boost) -> {
-            Query query = factory.apply(name);
-            if (query != null) {
-                queries.add(Queries.applyBoost(query, boost));
+            // A mapping such as ECS has more fields than a query may have clauses, and few of them have values. The
+            // first
+            // query is always kept, so that whether the text has terms does not depend on the documents of the shard.
+            if (!skipsEmptyFields || queries.isEmpty() || hasValues(name, context)) {
+                Query query = factory.apply(name);
+                if (query != null) {
+                    queries.add(Queries.applyBoost(query, boost));
+                }
             }
         });
         return boosts.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, tieBreaker);
+    }
+
+    private static boolean hasValues(String name, QueryContext context) {
+        List<SearchField> variants = context.getView().getFieldVariants(name);
+        return variants.isEmpty()
+                || variants.stream()
+                        .anyMatch(field -> context.getSearcher().getLeafContexts().stream()
+                                .anyMatch(leaf ->
+                                        leaf.reader().getFieldInfos().fieldInfo(field.getIndexedName()) != null));
     }
 }

@@ -19,6 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.search.AutomatonQuery;
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class FieldQueries {
     /** The transition table that one state becomes, after conversion to UTF-8. */
     private static final long AUTOMATON_STATE_BYTES = 1024;
+
+    private static final Pattern WILDCARD_LITERAL = Pattern.compile("[^*?\\\\]+");
 
     private FieldQueries() {}
 
@@ -270,7 +275,19 @@ public final class FieldQueries {
                         context,
                         field,
                         queryType,
-                        compiler.apply(field.normalizeTerm(pattern).utf8ToString())));
+                        compiler.apply(normalizePattern(
+                                queryType,
+                                pattern,
+                                text -> field.normalizeTerm(text).utf8ToString()))));
+    }
+
+    /** The operators of a wildcard pattern are not passed to {@code normalizer}, which could remove them. */
+    static String normalizePattern(String queryType, String pattern, UnaryOperator<String> normalizer) {
+        return queryType.equals("wildcard")
+                ? WILDCARD_LITERAL
+                        .matcher(pattern)
+                        .replaceAll(literal -> Matcher.quoteReplacement(normalizer.apply(literal.group())))
+                : normalizer.apply(pattern);
     }
 
     static Query matchPattern(QueryContext context, SearchField field, String queryType, Automaton automaton) {

@@ -113,6 +113,12 @@ public final class FieldTypes {
                 });
     }
 
+    public void addAll(FieldTypes other) {
+        other.formatsByField.forEach((field, formats) -> formats.forEach(format -> recordFormat(field, format)));
+        incompleteFields.addAll(other.incompleteFields);
+        assumptions.addAll(other.assumptions);
+    }
+
     public void mergeFrom(WireReader reader) {
         for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
             String field = reader.readString();

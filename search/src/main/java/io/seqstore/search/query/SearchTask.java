@@ -1,10 +1,12 @@
 package io.seqstore.search.query;
 
+import io.seqstore.common.PreemptibleThread;
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.StoreException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The deadline, cancellation flag and heap reservation of one search on one node. Thread-safe. */
+/** The deadline, cancellation flag, trace and heap reservation of one search on one node. Thread-safe. */
 public final class SearchTask implements AutoCloseable {
     public static final String TIMEOUT_ERROR_TYPE = "search_timeout_exception";
 
@@ -24,17 +26,29 @@ public final class SearchTask implements AutoCloseable {
         public long getReservedBytes() {
             return reservedBytes.get();
         }
+
+        /** Returns whether more than a quarter is reserved, so that running more searches together could refuse some. */
+        public boolean isScarce() {
+            return reservedBytes.get() > limitBytes / 4;
+        }
     }
 
     private final Budget budget;
     private final Duration timeout;
     private final long deadlineNanos;
+    private final RequestTrace trace;
     private volatile boolean cancelled;
+    private volatile boolean isCancellationFinal;
     private boolean closed;
     private long reservedBytes;
     private long excessBytes;
 
     public SearchTask(Budget budget, Duration timeout) {
+        this(budget, timeout, new RequestTrace());
+    }
+
+    public SearchTask(Budget budget, Duration timeout, RequestTrace trace) {
+        this.trace = trace;
         this.budget = budget;
         this.timeout = timeout;
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -44,17 +58,43 @@ public final class SearchTask implements AutoCloseable {
         cancelled = true;
     }
 
+    /** As {@link #cancel}, with an error that clients do not retry. */
+    public void cancelPermanently() {
+        isCancellationFinal = true;
+        cancel();
+    }
+
+    public long getElapsedNanos() {
+        return System.nanoTime() - deadlineNanos + timeout.toNanos();
+    }
+
     public Duration getRemainingTime() {
         return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
     }
 
-    /** Throws if the search was cancelled or is past its deadline. Long loops call this every few thousand documents. */
+    public RequestTrace getTrace() {
+        return trace;
+    }
+
+    public boolean isActive() {
+        return !cancelled && System.nanoTime() - deadlineNanos <= 0;
+    }
+
+    /**
+     * Throws if the search was cancelled or is past its deadline. Long loops call this every few thousand documents. It may
+     * pause for other searches, so the caller must hold no lock that those need.
+     */
     public void checkActive() {
+        long nowNanos = System.nanoTime();
+        if (Thread.currentThread() instanceof PreemptibleThread thread) {
+            thread.pauseIfPreempted(nowNanos);
+        }
         if (cancelled) {
             // Status 503 makes a coordinator try another copy when this node is stopping.
-            throw new StoreException(503, "task_cancelled_exception", "the search was cancelled");
+            throw new StoreException(
+                    isCancellationFinal ? 400 : 503, "task_cancelled_exception", "the search was cancelled");
         }
-        if (System.nanoTime() - deadlineNanos > 0) {
+        if (nowNanos - deadlineNanos > 0) {
             throw createTimeoutError(timeout);
         }
     }

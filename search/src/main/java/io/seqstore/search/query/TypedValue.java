@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sort value or bucket key. Each carries its type because a field can have another type in each index: numbers
- * and dates compare by magnitude and precede booleans, strings and addresses. Use {@link #compareTo} for equality.
+ * and dates compare by magnitude and precede booleans, strings and addresses. Equality agrees with that order.
  *
  * @param number the encoded column value, if the type is not binary
  */
@@ -119,6 +119,20 @@ public record TypedValue(ValueType type, long number, BytesRef bytes) implements
         return Double.isFinite(toDouble()) && Double.isFinite(other.toDouble())
                 ? toDecimal().compareTo(other.toDecimal())
                 : Double.compare(toDouble(), other.toDouble());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof TypedValue value && compareTo(value) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        if (type.isBinary()) {
+            return bytes.hashCode();
+        }
+        // Adding 0.0 turns -0.0, which equals the integer 0, into 0.0.
+        return Double.hashCode((type == ValueType.DATE_NANOS ? toDecimal().doubleValue() : toDouble()) + 0.0);
     }
 
     /** For a finite number or a date, which becomes milliseconds. */

@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.seqstore.columnar.FieldCursor;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
@@ -36,7 +37,9 @@ public final class MemoryOperationSource implements OperationSource {
     private final Set<Long> droppedSeqNos = new HashSet<>();
     private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
     private int fieldLimit = FIELD_LIMIT;
+    private int fieldReadCount;
     private boolean hasQuorum = true;
+    private Runnable decisionListener = () -> {};
     private long maxAvailableMappingVersion = Long.MAX_VALUE;
 
     public MemoryOperationSource(String mappingJson) {
@@ -60,6 +63,11 @@ public final class MemoryOperationSource implements OperationSource {
     /** Without a quorum, no field is decided. */
     public void setQuorum(boolean available) {
         hasQuorum = available;
+    }
+
+    /** {@code listener} runs before each decision. */
+    public void setDecisionListener(Runnable listener) {
+        decisionListener = listener;
     }
 
     /** Makes later versions fail, as on a node whose metadata trails its history. */
@@ -125,6 +133,32 @@ public final class MemoryOperationSource implements OperationSource {
     }
 
     @Override
+    public void readFieldValues(String path, long[] seqNos, ValueVisitor visitor) {
+        FieldCursor cursor = new FieldCursor(path);
+        for (int index = 0; index < seqNos.length; index++) {
+            byte[] source = getSource(seqNos[index]).getBytes(UTF_8);
+            int valueCount = droppedSeqNos.contains(seqNos[index]) ? 0 : cursor.seek(source, 0, source.length);
+            fieldReadCount++;
+            for (int value = 0; value < valueCount; value++) {
+                visitor.visitValue(
+                        index, cursor.getBuffer(), cursor.getValueOffset(value), cursor.getValueLength(value));
+            }
+        }
+    }
+
+    /** Returns the number of sources that {@link #readFieldValues} has read since the last call. */
+    public int takeFieldReadCount() {
+        int count = fieldReadCount;
+        fieldReadCount = 0;
+        return count;
+    }
+
+    @Override
+    public int getReleaseMappingCount() {
+        return 1;
+    }
+
+    @Override
     public long[] findSeqNos(Collection<String> ids, long maxSeqNo) {
         return ids.stream()
                 .mapToLong(id -> findSeqNo(id, maxSeqNo))
@@ -166,6 +200,7 @@ public final class MemoryOperationSource implements OperationSource {
     @Override
     public synchronized void decideFields(List<FieldProposal> proposals) {
         if (hasQuorum) {
+            decisionListener.run();
             DynamicFieldsBuilder fields = new DynamicFieldsBuilder(catalog);
             proposals.forEach(fields::acceptProposal);
             setDynamicFields(fields.build());

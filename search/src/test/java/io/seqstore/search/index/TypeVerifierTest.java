@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TypeVerifierTest {
@@ -41,7 +42,8 @@ class TypeVerifierTest {
             assertThat(countSevens(index, "known")).isZero();
             assertUndecided(index, "late");
             assertUndecided(index, "late.keyword");
-            assertThat(index.getMerger().needsReindexing()).isFalse();
+            assertThat(index.hasUnsettledDocuments() && history.canDecideFields())
+                    .isFalse();
 
             decideField("late", "long");
             history.setQuorum(true);
@@ -57,7 +59,7 @@ class TypeVerifierTest {
         history.setFieldLimit(0);
         try (ShardIndex index = openIndex()) {
             index.indexOperations(history.appendOperation("first", "{\"mapped\":\"7\",\"raised\":7}"));
-            assertThat(index.getMerger().needsReindexing()).isFalse();
+            assertThat(index.hasUnsettledDocuments()).isFalse();
 
             history.addMapping(Mapping.parse("{\"properties\":{\"mapped\":{\"type\":\"integer\"}}}"));
             assertUndecided(index, "mapped");
@@ -89,6 +91,59 @@ class TypeVerifierTest {
             reindexSegments(index);
 
             assertThat(countSevens(index, "value")).isOne();
+        }
+    }
+
+    @Test
+    void followsAnotherTypeWhenTheLostOneReturnsAsAVariant() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", "{\"value\":\"7\"}"));
+            history.setDynamicFields(DynamicFields.EMPTY);
+            index.indexOperations(history.appendOperation("second", "{\"value\":[1,\"none\"]}"));
+            index.getMerger().forceMerge();
+
+            assertUndecided(index, "value");
+            assertUndecided(index, "value.keyword");
+            reindexSegments(index);
+
+            try (SearchView view = index.acquireView()) {
+                List<SearchField> variants = view.getFieldVariants("value");
+                assertThat(view.getSearcher().count(variants.getFirst().newLongRangeQuery(7, 7)))
+                        .isOne();
+                assertThat(view.getSearcher().count(variants.getLast().newExistsQuery()))
+                        .isOne();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"{\"enabled\":false}|0", "{\"dynamic\":false}|0", "{\"type\":\"nested\"}|0", "{\"dynamic\":true}|2"
+            })
+    void indexesUntypedValuesAgainWhenATemplateDefinesTheirParent(String definition, int expectedCount)
+            throws IOException {
+        Mapping mapping = Mapping.parse("""
+                {"dynamic_templates":[{"t":{"path_match":"labels","match_mapping_type":"object","mapping":%s}}]}""".formatted(definition));
+        String source = "{\"labels\":{\"inner\":{\"key\":7}}}";
+        history.addMapping(mapping);
+        history.setFieldLimit(0);
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", source));
+            history.setFieldLimit(1);
+            index.indexOperations(history.appendOperation("second", source));
+            index.getMerger().forceMerge();
+
+            assertUndecided(index, "labels.inner.key");
+            reindexSegments(index);
+
+            try (SearchView view = index.acquireView()) {
+                int count = 0;
+                for (SearchField variant : view.getFieldVariants("labels.inner.key")) {
+                    count += view.getSearcher().count(variant.newLongRangeQuery(7, 7));
+                }
+                assertThat(count).isEqualTo(expectedCount);
+            }
         }
     }
 
@@ -143,6 +198,50 @@ class TypeVerifierTest {
     }
 
     @Test
+    void refusesAnUndecidedFieldOfTheTailUntilItIsIndexedAgain() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.appendOperations(history.appendOperation("first", "{\"known\":7}"));
+            history.setQuorum(false);
+            index.appendOperations(history.appendOperation("second", "{\"late\":\"7\"}"));
+            index.appendOperations(history.appendOperation("third", "{\"known\":7}"));
+            assertThat(countSevens(index, "known")).isEqualTo(2);
+            assertUndecided(index, "late");
+
+            decideField("late", "long");
+            history.setQuorum(true);
+            assertUndecided(index, "late");
+            reindexSegments(index);
+
+            assertThat(countSevens(index, "late")).isOne();
+            assertThat(index.getSealedSeqNo()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void indexesTheTailAgainWhenAnotherShardDecidesItsNewFieldFirst() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.appendOperations(history.appendOperation("first", "{\"known\":7}"));
+            history.setDecisionListener(() -> decideField("value", "long"));
+            index.appendOperations(history.appendOperation("second", "{\"value\":\"7\"}"));
+
+            assertThat(countSevens(index, "known")).isOne();
+            assertThat(countSevens(index, "value")).isOne();
+            assertThat(index.hasUnsettledDocuments()).isFalse();
+        }
+    }
+
+    @Test
+    void decidesTheFieldsOfTheTailAgainAfterTheMetadataLostThem() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.appendOperations(history.appendOperation("first", "{\"value\":7}"));
+            history.setDynamicFields(DynamicFields.EMPTY);
+            index.appendOperations(history.appendOperation("second", "{\"other\":1}"));
+
+            assertThat(countSevens(index, "value")).isOne();
+        }
+    }
+
+    @Test
     void refusesAProposalThatALaterMappingContradicts() {
         DynamicFieldsBuilder shard = new DynamicFieldsBuilder(history.getCatalog());
         shard.proposeField(FieldCatalog.createField("value", "text"), 0);
@@ -167,9 +266,9 @@ class TypeVerifierTest {
     }
 
     private static void reindexSegments(ShardIndex index) throws IOException {
-        assertThat(index.getMerger().needsReindexing()).isTrue();
-        while (index.getMerger().needsReindexing()) {
-            index.getMerger().reindexSegment();
+        assertThat(index.hasUnsettledDocuments()).isTrue();
+        while (index.hasUnsettledDocuments()) {
+            index.reindexDocuments();
         }
     }
 

@@ -85,9 +85,9 @@ class MappingTest {
             {'properties':[]} | must be an object
             {'_source':{'enabled':false}} | _source
             {'properties':{'a':{'type':'nested'}}} | [type] of [a] cannot be changed
-            {'properties':{'c':{'type':'passthrough'}}} | [passthrough]
+            {'properties':{'c':{'type':'passthrough'}}} | priority
             {'properties':{'c':{'type':'text','index_options':'docs'}}} | index_options
-            {'subobjects':false} | subobjects
+            {'subobjects':'auto'} | subobjects
             {'dynamic':'runtime'} | dynamic=[runtime]
             {'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'object','dynamic':'x'}}}]} | dynamic=[x]
             {'runtime':{}} | [runtime]

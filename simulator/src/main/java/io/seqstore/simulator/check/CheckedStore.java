@@ -50,6 +50,10 @@ public final class CheckedStore implements CopyStore {
         this.window = window;
     }
 
+    public CopyStore getCheckedStore() {
+        return store;
+    }
+
     /** Checks the whole content after recovery, creation or a file copy. */
     public void checkLoadedContent() {
         model = modelsByHistoryId.apply(store.getState().historyId());

@@ -27,6 +27,7 @@ public final class Coverage {
         REMOVAL,
         ADMISSION,
         COMPACTION,
+        SEALED_RANGE_SHARED,
         FILE_COPY,
         POWER_LOSS,
         CRASH_INSIDE_FILE_OPERATION,
@@ -45,6 +46,12 @@ public final class Coverage {
         CONTROLLER_FAILOVER,
         CONTROLLER_SNAPSHOT_RESTORED,
         CONTROLLER_REJOINED,
+        VOTER_ADDED,
+        VOTER_REMOVED,
+        RELEASE_ROLLED_BACK,
+        UPGRADE_FINALIZED,
+        DIRECTORY_REFUSED,
+        CONNECTION_REFUSED_FOR_RELEASE,
         WRITE_THROUGH_MOVED_ALIAS,
         WRITE_WITH_A_NODE_DOWN
     }

@@ -4,6 +4,7 @@ import static io.seqstore.simulator.check.InvariantViolation.checkRule;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
@@ -11,6 +12,7 @@ import io.seqstore.controller.client.WitnessStore;
 import io.seqstore.controller.port.RuntimeRecord;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.state.DivergedStateException;
+import io.seqstore.storage.io.FeatureLevelFile;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -27,7 +29,12 @@ final class CheckedClient {
     private final WitnessStore witnessStore;
     private final ControllerClient client;
 
-    CheckedClient(SimulatedCluster cluster, SimulatedPorts ports, String roles, RuntimeRecord witnessRecord)
+    CheckedClient(
+            SimulatedCluster cluster,
+            SimulatedPorts ports,
+            String roles,
+            RuntimeRecord witnessRecord,
+            FeatureLevelFile levelFile)
             throws IOException {
         controller = cluster.getController();
         scheduler = cluster.getScheduler();
@@ -45,7 +52,20 @@ final class CheckedClient {
                 roles,
                 NodeSettings.CLUSTER_CONTROLLERS.key(),
                 controller.getAddresses().stream().map(NodeAddress::toString).collect(Collectors.joining(","))));
-        client = new ControllerClient(settings, ports, witnessStore);
+        ports.setFeatureLevel(levelFile.getLevel());
+        client = new ControllerClient(settings, ports, witnessStore, levelFile);
+        client.setSearchReadiness(_ -> scheduler.drawBoolean(0.7));
+        client.addListener((metadata, _) -> scheduler.runCheck(() -> {
+            checkRule(
+                    levelFile.getLevel() <= FeatureLevels.getClusterLevel(controller.getMetadata()),
+                    "P9: a node may write the formats of a level that is not finalized",
+                    nodeName);
+            checkRule(
+                    levelFile.getRelease().supportsLevel(FeatureLevels.getClusterLevel(metadata))
+                            || client.getEviction().isDone(),
+                    "P9: a node continues at a level that it does not support",
+                    nodeName);
+        }));
     }
 
     ControllerClient getClient() {

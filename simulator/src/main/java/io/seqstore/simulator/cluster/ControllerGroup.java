@@ -1,10 +1,14 @@
 package io.seqstore.simulator.cluster;
 
+import static io.seqstore.simulator.check.InvariantViolation.checkRule;
+
 import io.seqstore.common.NodeAddress;
+import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.raft.Raft;
 import io.seqstore.controller.server.ControllerCore;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
+import io.seqstore.simulator.check.Coverage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Production controllers on the production Raft log, each on a machine of its own. */
 public final class ControllerGroup extends SimulatedController {
+    private static final long VOTER_CHANGE_RETRY_MILLIS = 300;
+
     private final List<ControllerMachine> machines = new ArrayList<>();
+    /** The voters once the operator's last change is complete. */
+    private final List<ControllerMachine> voters = new ArrayList<>();
+
+    private List<NodeAddress> configuredAddresses;
+    private boolean changingVoters;
     private boolean healthy = true;
 
     ControllerGroup(SimulatedCluster cluster, ControllerSpec spec) {
@@ -22,6 +33,8 @@ public final class ControllerGroup extends SimulatedController {
         for (int number = 1; number <= spec.voterCount(); number++) {
             machines.add(new ControllerMachine(cluster, spec, ADDRESS + "-" + number));
         }
+        voters.addAll(machines);
+        configuredAddresses = listVoterAddresses();
     }
 
     /** Returns the machines for faults. Until {@link #repairControllers}, no command waits for its commit. */
@@ -44,9 +57,69 @@ public final class ControllerGroup extends SimulatedController {
     }
 
     @Override
+    public List<ControllerMachine> getMachines() {
+        return machines;
+    }
+
+    @Override
     List<NodeAddress> getAddresses() {
-        return machines.stream()
-                .map(machine -> SimulatedPorts.createAddress(machine.getName()))
+        return configuredAddresses;
+    }
+
+    /** Returns whether the cluster must survive if {@code machine} loses its disk now. */
+    public boolean toleratesDiskLoss(ControllerMachine machine) {
+        long replacedCount = voters.stream()
+                .filter(voter -> voter.equals(machine) || voter.isDiskReplaced())
+                .count();
+        return !changingVoters && voters.contains(machine) && replacedCount <= (voters.size() - 1) / 2;
+    }
+
+    /** Follows docs/cluster.md to add a new machine or remove {@code machine}, unless another change is under way. */
+    public void changeVoters(ControllerMachine machine, boolean adding) {
+        if (changingVoters || voters.stream().anyMatch(ControllerMachine::isDiskReplaced)) {
+            return;
+        }
+        if (adding) {
+            var added = new ControllerMachine(cluster, spec, ADDRESS + "-" + (machines.size() + 1));
+            added.getInstalledRelease().setRelease(InstalledRelease.NEXT);
+            added.replaceDisk(false);
+            machines.add(added);
+            voters.add(added);
+            added.startProcess();
+            repeatVoterChange(SimulatedPorts.createAddress(added.getName()), null);
+        } else if (voters.size() > 1 && machines.indexOf(machine) < spec.voterCount() && voters.remove(machine)) {
+            // Only an initial voter is removed, because a repeated request to add another one may still be under way.
+            repeatVoterChange(null, machine.getName());
+        }
+    }
+
+    /** Sends the request through random nodes, and updates the configuration once one has succeeded. */
+    private void repeatVoterChange(@Nullable NodeAddress added, @Nullable String removedName) {
+        changingVoters = true;
+        CompletableFuture<ControllerMembership> result = new CompletableFuture<>();
+        result.thenAccept(membership -> scheduler.runCheck(() -> {
+            changingVoters = false;
+            configuredAddresses = listVoterAddresses();
+            checkRule(
+                    membership.voters().equals(configuredAddresses),
+                    "a change has other voters than requested",
+                    membership);
+            cluster.getCoverage().countState(added == null ? Coverage.State.VOTER_REMOVED : Coverage.State.VOTER_ADDED);
+        }));
+        scheduler.scheduleRepeatedly(VOTER_CHANGE_RETRY_MILLIS, () -> {
+            ControllerMachine sender = scheduler.drawElement(machines);
+            if (!result.isDone() && sender.isRunning()) {
+                sender.getClient().changeVoters(added, removedName).thenAccept(result::complete);
+            }
+            return !result.isDone();
+        });
+    }
+
+    private List<NodeAddress> listVoterAddresses() {
+        return voters.stream()
+                .map(ControllerMachine::getName)
+                .sorted()
+                .map(SimulatedPorts::createAddress)
                 .toList();
     }
 
@@ -81,12 +154,13 @@ public final class ControllerGroup extends SimulatedController {
     @Override
     public void repairControllers() {
         machines.forEach(ControllerMachine::repairMachine);
+        cluster.runUntil("the voters have changed", () -> !changingVoters);
         healthy = true;
         commitCommand(new Command.Tick());
         long index = getLog().getLastIndex();
         cluster.runUntil(
                 "every controller has caught up",
-                () -> machines.stream()
+                () -> voters.stream()
                         .allMatch(machine -> machine.getCore().getAppliedState().raftIndex() >= index));
     }
 

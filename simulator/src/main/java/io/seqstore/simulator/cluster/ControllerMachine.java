@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.port.EventLoop;
@@ -21,6 +22,7 @@ import io.seqstore.controller.server.ControllerCore;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
 import io.seqstore.simulator.check.Coverage;
+import io.seqstore.storage.io.FeatureLevelFile;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +48,7 @@ public final class ControllerMachine {
     private final Scheduler scheduler;
     private final ControllerSpec spec;
     private final String name;
+    private final InstalledRelease installedRelease;
     private MemoryDisk disk = new MemoryDisk();
     private @Nullable MemoryDisk diskImage;
     private RuntimeRecord progressRecord = new MemoryRuntimeRecord();
@@ -55,13 +58,19 @@ public final class ControllerMachine {
     private long clockOffsetMillis;
     private UnaryOperator<byte[]> entryDecoder = UnaryOperator.identity();
 
-    private record RunningProcess(SimulatedPorts ports, ControllerCore core, EventLoop raftLoop) {}
+    private record RunningProcess(
+            SimulatedPorts ports, ControllerCore core, EventLoop raftLoop, CheckedClient client) {}
 
     ControllerMachine(SimulatedCluster cluster, ControllerSpec spec, String name) {
         this.cluster = cluster;
         this.spec = spec;
         this.name = name;
         scheduler = cluster.getScheduler();
+        installedRelease = new InstalledRelease(cluster, name);
+    }
+
+    public InstalledRelease getInstalledRelease() {
+        return installedRelease;
     }
 
     public String getName() {
@@ -77,7 +86,7 @@ public final class ControllerMachine {
         return diskReplaced;
     }
 
-    /** Starts a process unless one is running. */
+    /** Starts a process unless one is running, or its release refuses the directory. */
     public void startProcess() {
         if (process != null) {
             return;
@@ -85,8 +94,17 @@ public final class ControllerMachine {
         int build = scheduler.getRandom().nextInt(BUILDS.size());
         scheduler.traceEvent(name, "starts build", build);
         disk.setFaultHook((_, _) -> {});
+        FeatureLevelFile levelFile = installedRelease.openDirectory(disk);
+        if (levelFile == null) {
+            return;
+        }
         var ports = new SimulatedPorts(
-                cluster, name, disk, () -> scheduler.getWallClockMillis() + clockOffsetMillis, this::cutPower);
+                cluster,
+                name,
+                levelFile.getRelease(),
+                disk,
+                () -> scheduler.getWallClockMillis() + clockOffsetMillis,
+                this::cutPower);
         var settings = new RaftSettings(
                 ports.getLocalAddress(),
                 cluster.getController().getAddresses(),
@@ -99,11 +117,11 @@ public final class ControllerMachine {
                 spec.createOptions(BUILDS.get(build)),
                 ports,
                 stateMachine -> new MicroRaftMember(settings, raftPorts, new CheckedStateMachine(stateMachine)));
-        RunningProcess started = new RunningProcess(ports, core, raftPorts.eventLoop());
-        process = started;
         try {
             disk.createDirectories(ports.getDataDirectory());
-            CheckedClient client = new CheckedClient(cluster, ports, "controller", witnessRecord);
+            CheckedClient client = new CheckedClient(cluster, ports, "controller", witnessRecord, levelFile);
+            RunningProcess started = new RunningProcess(ports, core, raftPorts.eventLoop(), client);
+            process = started;
             core.start(client.getWitness()).whenComplete((_, failure) -> {
                 if (failure != null) {
                     scheduleRestart(started);
@@ -210,6 +228,10 @@ public final class ControllerMachine {
 
     ControllerCore getCore() {
         return requireNonNull(process).core;
+    }
+
+    ControllerClient getClient() {
+        return requireNonNull(process).client.getClient();
     }
 
     long getLeaderTerm() {

@@ -31,7 +31,12 @@ final class IdealController extends SimulatedController {
     IdealController(SimulatedCluster cluster, ControllerSpec spec) {
         super(cluster, spec);
         ports = new SimulatedPorts(
-                cluster, ADDRESS, new MemoryDisk(), () -> scheduler.getWallClockMillis() + clockOffsetMillis, () -> {});
+                cluster,
+                ADDRESS,
+                InstalledRelease.NEXT,
+                new MemoryDisk(),
+                () -> scheduler.getWallClockMillis() + clockOffsetMillis,
+                () -> {});
         core = new ControllerCore(
                 spec.createOptions(PlacementRule.DEFAULT),
                 ports,
@@ -46,6 +51,11 @@ final class IdealController extends SimulatedController {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    @Override
+    public List<ControllerMachine> getMachines() {
+        return List.of();
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.seqstore.simulator.check.CheckedStore;
 import io.seqstore.simulator.check.InvariantViolation;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.FeatureLevelFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,22 +56,29 @@ public final class NodeProcess {
         void run() throws IOException;
     }
 
-    NodeProcess(SimulatedCluster cluster, SimulatedNode node, NodeStorage storage, String diskId, Disk disk)
+    NodeProcess(
+            SimulatedCluster cluster,
+            SimulatedNode node,
+            NodeStorage storage,
+            String diskId,
+            Disk disk,
+            FeatureLevelFile levelFile)
             throws IOException {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.node = node;
         this.storage = storage;
         this.diskId = diskId;
-        controlPorts = new SimulatedPorts(cluster, node.getName(), disk, node::getWallClockMillis, node::cutPower);
-        controlClient = new CheckedClient(cluster, controlPorts, "data", node.getWitnessRecord());
+        controlPorts = new SimulatedPorts(
+                cluster, node.getName(), levelFile.getRelease(), disk, node::getWallClockMillis, node::cutPower);
+        controlClient = new CheckedClient(cluster, controlPorts, "data", node.getWitnessRecord(), levelFile);
         ports = new ProcessPorts(cluster, node, this, storage);
         reportedPosition = storage.getDurablePosition();
         heartbeatPosition = reportedPosition;
         storage.setFailureListener((shardId, cause) ->
                 scheduler.scheduleEvent(1, () -> runOnHost(target -> target.failCopy(shardId, cause))));
         joinCluster();
-        repeatWhileRunning(TICK_MILLIS, () -> requireNonNull(host).tick());
+        repeatWhileRunning(TICK_MILLIS, this::tickIfDue);
         repeatWhileRunning(MAINTENANCE_MILLIS, () -> {
             storage.runMaintenance(node.getWallClockMillis());
         });
@@ -212,6 +220,7 @@ public final class NodeProcess {
     }
 
     private void executeStep(ShardHost target, Step step) {
+        target.advanceTime();
         try {
             step.run();
         } catch (IOException failure) {
@@ -230,6 +239,12 @@ public final class NodeProcess {
 
     boolean isRunning() {
         return equals(node.findProcess());
+    }
+
+    private void tickIfDue() {
+        if (scheduler.getNowMillis() >= requireNonNull(host).getNextTickMillis()) {
+            host.tick();
+        }
     }
 
     private void repeatWhileRunning(long intervalMillis, Step step) {
@@ -329,7 +344,6 @@ public final class NodeProcess {
                 syncMillis,
                 () -> runStep(() -> {
                     syncScheduled = false;
-                    target.onLogSynced(syncMillis);
                     long position = storage.commitLog();
                     reportedPosition = position;
                     recordPositionInMemory();

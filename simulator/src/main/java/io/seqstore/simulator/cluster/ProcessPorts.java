@@ -18,6 +18,7 @@ import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.replication.port.HostPorts;
+import io.seqstore.replication.port.LoadPort;
 import io.seqstore.replication.port.Outbox;
 import io.seqstore.simulator.check.CheckedStore;
 import io.seqstore.simulator.check.Coverage;
@@ -57,7 +58,19 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
 
     HostPorts toHostPorts() {
         return new HostPorts(
-                this, this, this, this, this, (_, source, body) -> WriteSemantics.applyUpdate(source, body), this);
+                this,
+                this,
+                this,
+                this,
+                this,
+                (_, source, body) -> WriteSemantics.applyUpdate(source, body),
+                this,
+                new LoadPort() {
+                    @Override
+                    public int getBacklogPercent() {
+                        return node.getBacklogPercent();
+                    }
+                });
     }
 
     @Nullable
@@ -78,7 +91,7 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
         }
         long previousSeqNo = store.getUnreplayableSeqNo();
         try {
-            requireNonNull(storedCopies.get(shardId)).compact();
+            requireNonNull(storedCopies.get(shardId)).compactAndSeal();
         } catch (StoreException failure) {
             InvariantViolation.checkRule(
                     process.areFailuresExpected(), "a compaction failed without an injected fault", failure);
@@ -228,6 +241,7 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
 
     private CopyStore wrapCopy(ShardId shardId, StoredCopy copy) {
         storedCopies.put(shardId, copy);
+        copy.setRangeSharing(new SimulatedRangeSharing(cluster, node, shardId));
         return new CheckedStore(
                 copy,
                 historyId -> cluster.getModel(shardId, historyId),

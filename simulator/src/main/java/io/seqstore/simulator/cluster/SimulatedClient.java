@@ -175,6 +175,7 @@ public final class SimulatedClient {
                                 shardId,
                                 request,
                                 attempt,
+                                attemptTimeoutMillis,
                                 result -> network.sendAtMostOnce(nodeName, ADDRESS, () -> onResult(attempt, result)));
                     }));
             scheduler.scheduleEvent(

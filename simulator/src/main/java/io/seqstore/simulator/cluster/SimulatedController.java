@@ -1,13 +1,17 @@
 package io.seqstore.simulator.cluster;
 
+import static io.seqstore.simulator.check.InvariantViolation.checkRule;
+
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.server.ControllerCore;
 import io.seqstore.controller.state.Command;
+import io.seqstore.simulator.check.Coverage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -83,8 +87,11 @@ public abstract sealed class SimulatedController permits IdealController, Contro
     /** Ends the controllers' faults. After it, no earlier command is still undecided. */
     public abstract void repairControllers();
 
+    public abstract List<ControllerMachine> getMachines();
+
     abstract void startControllers();
 
+    /** Returns {@code cluster.controllers} for a process that starts now. */
     abstract List<NodeAddress> getAddresses();
 
     abstract @Nullable ControllerCore findLeaderCore();
@@ -114,6 +121,16 @@ public abstract sealed class SimulatedController permits IdealController, Contro
             if (previousShard != null) {
                 shardListeners.forEach(listener -> listener.accept(previousShard, shard));
             }
+        }
+        int level = FeatureLevels.getClusterLevel(getMetadata());
+        checkRule(
+                level >= FeatureLevels.getClusterLevel(previous)
+                        && getMetadata().getNodes().stream()
+                                .allMatch(node -> node.descriptor().release().supportsLevel(level)),
+                "P9: the feature level fell, or a registered node does not support it",
+                level);
+        if (level > FeatureLevels.getClusterLevel(previous)) {
+            cluster.getCoverage().countState(Coverage.State.UPGRADE_FINALIZED);
         }
         cluster.getClient().publishMetadata(getMetadata());
     }

@@ -24,6 +24,7 @@ public final class SimulatedNetwork {
     private final List<Link> blockedLinks = new ArrayList<>();
     private final List<Runnable> heldDeliveries = new ArrayList<>();
     private final Map<Link, Long> stallEndMillisByLink = new HashMap<>();
+    private final Map<Link, Long> delayMillisByLink = new HashMap<>();
     private final Map<Link, ArrayDeque<Runnable>> recentMessagesByLink = new HashMap<>();
     private final Map<String, Boolean> slownessByKind = new HashMap<>();
     private final Map<String, SimulatedPorts> portsByName = new TreeMap<>();
@@ -99,6 +100,12 @@ public final class SimulatedNetwork {
     public void unblockAllLinks() {
         blockedLinks.clear();
         stallEndMillisByLink.clear();
+        delayMillisByLink.clear();
+    }
+
+    /** Adds {@code delayMillis} to every message in one direction, until {@link #unblockAllLinks}. */
+    public void delayLink(String sender, String receiver, long delayMillis) {
+        delayMillisByLink.put(new Link(sender, receiver), delayMillis);
     }
 
     /** Delays what is sent in one direction during the next {@code durationMillis} until that time ends. */
@@ -231,6 +238,9 @@ public final class SimulatedNetwork {
             long extraMillis = scheduler.drawBoolean(conditions.longDelayProbability())
                     ? scheduler.drawMillis(MAX_DELAY_MILLIS)
                     : 0;
+            if (!delayMillisByLink.isEmpty()) {
+                extraMillis += delayMillisByLink.getOrDefault(new Link(sender, receiver), 0L);
+            }
             if (!stallEndMillisByLink.isEmpty()) {
                 extraMillis = Math.max(
                         extraMillis,

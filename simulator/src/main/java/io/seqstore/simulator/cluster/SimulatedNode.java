@@ -11,6 +11,7 @@ import io.seqstore.simulator.check.Coverage;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageConfig;
 import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.io.FeatureLevelFile;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ public final class SimulatedNode {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final String name;
+    private final InstalledRelease installedRelease;
     private MemoryDisk disk = new MemoryDisk();
     private final List<MemoryDisk> diskImages = new ArrayList<>();
     private RuntimeRecord witnessRecord = new MemoryRuntimeRecord();
@@ -41,6 +43,7 @@ public final class SimulatedNode {
     private boolean mediaDamaged;
     private int syncMillis = 1;
     private int taskDelayMillis;
+    private int backlogPercent;
     private long clockOffsetMillis;
 
     /** Unwinds a process from inside a file operation. */
@@ -56,6 +59,11 @@ public final class SimulatedNode {
         this.cluster = cluster;
         this.scheduler = scheduler;
         this.name = name;
+        installedRelease = new InstalledRelease(cluster, name);
+    }
+
+    public InstalledRelease getInstalledRelease() {
+        return installedRelease;
     }
 
     public String getName() {
@@ -70,15 +78,19 @@ public final class SimulatedNode {
         return requireNonNull(process, () -> name + " is not running");
     }
 
-    /** Starts a process unless one is running. */
+    /** Starts a process unless one is running, or its release refuses the directory. */
     public void startProcess() {
         if (process != null) {
             return;
         }
         scheduler.traceEvent(name, "starts");
         try {
-            NodeStorage storage = NodeStorage.open(disk, SimulatedPorts.DATA_DIRECTORY, createStorageConfig());
-            process = new NodeProcess(cluster, this, storage, Long.toHexString(storage.getDiskId()), disk);
+            FeatureLevelFile levelFile = installedRelease.openDirectory(disk);
+            if (levelFile != null) {
+                NodeStorage storage = NodeStorage.open(disk, SimulatedPorts.DATA_DIRECTORY, createStorageConfig());
+                process =
+                        new NodeProcess(cluster, this, storage, Long.toHexString(storage.getDiskId()), disk, levelFile);
+            }
         } catch (ProcessCrash _) {
             cutPower();
         } catch (IOException failure) {
@@ -235,6 +247,7 @@ public final class SimulatedNode {
         disk.setFaultHook((_, _) -> {});
         syncMillis = 1;
         taskDelayMillis = 0;
+        backlogPercent = 0;
     }
 
     /** Changes what the running process reports about its disk, and commits that at once if there is a quorum. */
@@ -256,6 +269,15 @@ public final class SimulatedNode {
 
     public void setSyncMillis(int millis) {
         syncMillis = millis;
+    }
+
+    /** Sets the overdue background work that the node reports, as a percentage of its limit. */
+    public void setBacklogPercent(int percent) {
+        backlogPercent = percent;
+    }
+
+    int getBacklogPercent() {
+        return backlogPercent;
     }
 
     /** Sets how long a background task, and then its callback, may wait for a thread. */
@@ -308,19 +330,7 @@ public final class SimulatedNode {
 
     /** Each new log gets another salt, and so another disk id, as in a server. */
     private StorageConfig createStorageConfig() {
-        StorageConfig tiny = StorageConfig.ofTiny();
-        return new StorageConfig(
-                tiny.walBytes(),
-                ++startCount,
-                tiny.heapBytes(),
-                tiny.cacheBytes(),
-                tiny.segmentWriteBytes(),
-                tiny.segmentBytes(),
-                tiny.minCompactionOperationCount(),
-                tiny.requiresDerivedData(),
-                tiny.walSyncInterval(),
-                tiny.scrubInterval(),
-                tiny.scrubBytesPerSecond());
+        return StorageConfig.ofTiny().withWalSalt(++startCount);
     }
 
     private void replaceDisk(MemoryDisk image) {

@@ -6,7 +6,6 @@ import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.ControllerPorts;
@@ -14,6 +13,7 @@ import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.server.MetadataPublisher;
+import io.seqstore.simulator.check.Coverage;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.transport.Handshake;
 import io.seqstore.transport.Lane;
@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,8 @@ final class SimulatedPorts implements ControllerPorts, Network {
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final NodeAddress address;
+    private final Coverage coverage;
+    private final Release release;
     private final Disk disk;
     private final LongSupplier wallClock;
     private final Runnable crashListener;
@@ -55,6 +58,8 @@ final class SimulatedPorts implements ControllerPorts, Network {
     private final Map<Integer, Handler> handlers = new HashMap<>();
     private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
     private final Set<Request> unansweredRequests = new LinkedHashSet<>();
+    private final Set<SimulatedPorts> connectedSenders = new HashSet<>();
+    private int featureLevel;
     private double diskUsedFraction;
     private UnaryOperator<byte[]> responseDecoder = UnaryOperator.identity();
     private boolean paused;
@@ -72,10 +77,19 @@ final class SimulatedPorts implements ControllerPorts, Network {
     }
 
     /** {@code crashListener} runs when a task reaches a file operation in which the machine loses power. */
-    SimulatedPorts(SimulatedCluster cluster, String name, Disk disk, LongSupplier wallClock, Runnable crashListener) {
+    SimulatedPorts(
+            SimulatedCluster cluster,
+            String name,
+            Release release,
+            Disk disk,
+            LongSupplier wallClock,
+            Runnable crashListener) {
         scheduler = cluster.getScheduler();
         network = cluster.getNetwork();
         address = createAddress(name);
+        coverage = cluster.getCoverage();
+        this.release = release;
+        featureLevel = release.minFeatureLevel();
         this.disk = disk;
         this.wallClock = wallClock;
         this.crashListener = crashListener;
@@ -186,15 +200,23 @@ final class SimulatedPorts implements ControllerPorts, Network {
         }
     }
 
-    /** Applies the transport's rule to a connection that reached another process than it was meant for. */
+    /** Applies the transport's handshake. An open connection stays open when the feature level rises. */
     private boolean acceptsConnection(SimulatedPorts sender, NodeAddress destination) {
-        return destination.equals(address)
-                || createHandshake(sender.address).findRefusalReason(sender.createHandshake(destination)) == null;
+        if (destination.equals(address) && connectedSenders.contains(sender)) {
+            return true;
+        }
+        boolean accepted =
+                createHandshake(sender.address).findRefusalReason(sender.createHandshake(destination)) == null;
+        if (accepted) {
+            connectedSenders.add(sender);
+        } else if (destination.equals(address)) {
+            coverage.countState(Coverage.State.CONNECTION_REFUSED_FOR_RELEASE);
+        }
+        return accepted;
     }
 
     private Handshake createHandshake(NodeAddress receiver) {
-        return new Handshake(
-                "simulated", "", Release.CURRENT, FeatureLevels.FIRST_LEVEL, address, receiver.name(), Lane.CONTROL);
+        return new Handshake("simulated", "", release, featureLevel, address, receiver.name(), Lane.CONTROL);
     }
 
     private void handleMessage(NodeAddress sender, int messageType, WireWriter payload, @Nullable Request request) {
@@ -255,9 +277,19 @@ final class SimulatedPorts implements ControllerPorts, Network {
     @Override
     public void probeConnections(NodeAddress peer) {}
 
+    @Override
+    public void setFeatureLevel(int level) {
+        featureLevel = level;
+    }
+
     /** There is only one cluster. */
     @Override
     public void setClusterUuid(String clusterUuid) {}
+
+    @Override
+    public EventLoop getIoLoop() {
+        return ioLoop;
+    }
 
     @Override
     public NodeAddress getLocalAddress() {
@@ -308,11 +340,6 @@ final class SimulatedPorts implements ControllerPorts, Network {
     private final class SimulatedLoop implements EventLoop {
         private final Queue<Runnable> dueTasks = new ArrayDeque<>();
         private long stallEndMillis;
-
-        @Override
-        public void execute(Runnable task) {
-            schedule(0, task);
-        }
 
         @Override
         public void schedule(long delayMillis, Runnable task) {

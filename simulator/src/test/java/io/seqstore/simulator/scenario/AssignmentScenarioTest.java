@@ -68,8 +68,10 @@ class AssignmentScenarioTest extends Scenario {
         waitForMetadata(primary);
         indexDocument("a");
         indexDocument("a");
-        scheduler.runFor(1_000);
-        primary.getProcess().compactCopy(shardId);
+        scheduler.runFor(2_000); // Without the retiring copy, the retention floor would pass both writes by then.
+        // Either copy can be the primary after the partition.
+        members.forEach(
+                member -> cluster.getNode(member.nodeName()).getProcess().compactCopy(shardId));
         assertThat(getShard().findAssignedCopy(retiring.getName()).retiring()).isTrue();
 
         cluster.setReplicaCount(2);
@@ -92,6 +94,7 @@ class AssignmentScenarioTest extends Scenario {
 
         controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, target.getName()));
         network.unblockAllLinks();
+        waitForMetadata(target);
         scheduler.runFor(1_000);
 
         assertThat(getShard().primaryNode()).isEqualTo(target.getName());

@@ -95,6 +95,11 @@ class ControllerScenarioTest extends Scenario {
         ControllerGroup group = (ControllerGroup) controller;
         ControllerMachine deposed = group.findLeader();
         deposed.stallRaftThread(20_000);
+        // A node that has seen a newer version would stop it too, with a heartbeat or a poll.
+        for (SimulatedNode node : cluster.getNodes()) {
+            network.blockLink(node.getName(), deposed.getName());
+            network.blockLink(deposed.getName(), node.getName());
+        }
         for (ControllerMachine peer : group.beginFaults()) {
             if (!peer.equals(deposed)) {
                 network.blockLink(peer.getName(), deposed.getName());

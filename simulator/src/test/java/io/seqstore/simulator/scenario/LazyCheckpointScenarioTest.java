@@ -52,13 +52,36 @@ class LazyCheckpointScenarioTest extends Scenario {
         network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.Checkpoint);
         indexDocument("a");
         scheduler.runFor(1_000);
+        assertCheckpointSurvivesPowerLoss(0);
+    }
 
+    private void assertCheckpointSurvivesPowerLoss(long expectedCheckpoint) {
         network.holdMessages(_ -> true);
         cluster.getNodes().forEach(SimulatedNode::cutPower);
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         cluster.runUntil(
                 "the copies are open", () -> cluster.getNodes().stream().allMatch(node -> getStatus(node) != null));
-        assertThat(cluster.getNodes()).allMatch(node -> getStatus(node).globalCheckpoint() == 0);
+        assertThat(cluster.getNodes()).allMatch(node -> getStatus(node).globalCheckpoint() == expectedCheckpoint);
+    }
+
+    @Test
+    void frequentBatchesCarryTheCheckpointAndTheLastOneIsStillPersistedWithinOneSecond() {
+        indexDocument("first");
+        scheduler.runFor(20);
+        indexDocument("second");
+        scheduler.runFor(20);
+        long messageCount = network.getShardMessageCount();
+        for (int index = 0; index < 20; index++) {
+            indexDocument("document-" + index);
+            scheduler.runFor(20);
+        }
+        assertThat(network.getShardMessageCount() - messageCount).isBetween(80L, 84L);
+
+        assertThat(measureMillis(
+                        () -> assertThat(readSeqNo(replicaA, "document-19")).isEqualTo(21)))
+                .isLessThan(15);
+        scheduler.runFor(950);
+        assertCheckpointSurvivesPowerLoss(21);
     }
 
     @Test

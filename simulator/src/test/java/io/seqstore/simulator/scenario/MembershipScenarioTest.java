@@ -6,17 +6,12 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.controller.state.Command;
-import io.seqstore.replication.port.PeerConditions;
 import io.seqstore.replication.port.RecoveryStatus;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MembershipScenarioTest extends Scenario {
@@ -148,10 +143,39 @@ class MembershipScenarioTest extends Scenario {
     }
 
     @Test
-    void queueingInFrontOfAHealthyDiskRemovesNoCopy() {
+    void shortDelaysRemoveNoCopy() {
         long inSyncVersion = getShard().inSyncVersion();
-        writeWithDelayedDelivery(500, 30);
+        writeWithDelayedDelivery(150, 100);
         assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
+    }
+
+    @Test
+    void replicaThatLacksProcessorTimeKeepsItsCopy() {
+        long inSyncVersion = getShard().inSyncVersion();
+        writeContinuously(100);
+        writeWithPauses(replicaA);
+        assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
+    }
+
+    @Test
+    void returningReplicaThatLacksProcessorTimeIsNotAdmitted() {
+        stopAndAwaitRemoval(replicaA);
+        network.holdMessages(envelope -> envelope.receiver().equals(replicaA.getName()));
+        replicaA.startProcess();
+        writeContinuously(500);
+        network.stopHolding();
+        writeWithPauses(replicaA);
+        assertThat(isInSyncSet(replicaA)).isFalse();
+        assertThat(getStatus(replicaA).localCheckpoint()).isPositive();
+    }
+
+    private void writeWithPauses(SimulatedNode node) {
+        for (int round = 0; round < 30; round++) {
+            node.getProcess().setPaused(true);
+            writeContinuously(600);
+            node.getProcess().setPaused(false);
+            scheduler.runFor(5);
+        }
     }
 
     @Test
@@ -161,93 +185,77 @@ class MembershipScenarioTest extends Scenario {
     }
 
     @Test
-    void returningCopyThatLagsDelaysNoWriteAtFirstButIsAdmittedInBoundedTime() {
+    void returningCopyIsAdmittedOnlyOnceItKeepsUp() {
         stopAndAwaitRemoval(replicaA);
         indexDocument("a");
         network.holdMessages(envelope -> envelope.receiver().equals(replicaA.getName()));
         replicaA.startProcess();
 
-        writeWithDelayedDelivery(300, 7);
+        writeWithDelayedDelivery(300, 30);
         assertThat(isInSyncSet(replicaA)).isFalse();
         assertThat(getStatus(replicaA).localCheckpoint()).isPositive();
         assertThat(getStatus(primary).globalCheckpoint())
                 .isEqualTo(getStatus(primary).maxSeqNo());
 
-        writeWithDelayedDelivery(300, 7);
+        writeContinuously(1_000);
         assertThat(isInSyncSet(replicaA)).isTrue();
     }
 
     @Test
-    void overloadThatSaturatesOneDiskRemovesNoCopy() {
+    void replicaBehindASlowLinkStaysOutOfSyncUntilTheLinkRecovers() {
         long inSyncVersion = getShard().inSyncVersion();
-        setPeerConditions(primary, new PeerConditions(true, Set.of(), Set.of()));
-        for (SimulatedNode saturatedNode : List.of(replicaA, primary)) {
-            for (int syncMillis : new int[] {2_500, 600, 1}) {
-                saturatedNode.setSyncMillis(syncMillis);
-                writeContinuously(3_000);
-            }
-        }
-        assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
-    }
-
-    @Test
-    void overloadOnlyDelaysTheRemovalOfASlowDisk() {
-        setPeerConditions(primary, new PeerConditions(true, Set.of(), Set.of()));
-        replicaA.setSyncMillis(400);
-        writeContinuously(21_000);
-        assertThat(isInSyncSet(replicaA)).isFalse();
-    }
-
-    @Test
-    void replicaWithAnImpairedLinkStaysOutOfSyncUntilTheLinkRecovers() {
-        writeWithDelayedDelivery(300, 2);
-        Set<String> laggingNodes = new HashSet<>();
-        primary.getProcess().runOnHost(host -> laggingNodes.addAll(host.drainLaggingNodes()));
-        scheduler.runFor(50);
-        assertThat(laggingNodes).containsExactly(replicaA.getName());
-
-        long inSyncVersion = getShard().inSyncVersion();
-        setPeerConditions(primary, new PeerConditions(false, laggingNodes, laggingNodes));
-        scheduler.runFor(20_000);
+        delayLinks(replicaA, primary);
+        writeContinuously(20_000);
         assertThat(isInSyncSet(replicaA)).isFalse();
         assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion + 1);
 
-        setPeerConditions(primary, PeerConditions.NORMAL);
-        scheduler.runFor(2_000);
+        network.unblockAllLinks();
+        writeContinuously(2_000);
         assertThat(isInSyncSet(replicaA)).isTrue();
     }
 
     @Test
-    void primaryWithImpairedLinksIsReplacedAndRemoved() {
-        impairLinks(primary, replicaA, replicaB);
-        impairLinks(replicaA, primary);
-        impairLinks(replicaB, primary);
-        scheduler.runFor(3_000);
+    void primaryBehindSlowLinksIsReplacedAndRemoved() {
+        delayLinks(primary, replicaA, replicaB);
+        writeContinuously(6_000);
         assertThat(cluster.getNodes().stream().filter(this::isInSyncSet)).containsOnly(replicaA, replicaB);
     }
 
     @Test
+    void primaryBehindSlowLinksIsReplacedDespiteRareWritesAndAnUnevenDisk() {
+        delayLinks(primary, replicaA, replicaB);
+        for (int number = 0; number < 20; number++) {
+            primary.setSyncMillis(number % 3 == 0 ? 45 : 1);
+            indexDocument("a");
+            scheduler.runFor(800);
+        }
+        assertThat(getShard().primaryNode()).isNotEqualTo(primary.getName());
+    }
+
+    @Test
     void uniformlySlowNetworkRemovesNoCopyAndKeepsAStablePrimary() {
-        setPeerConditions(
-                primary,
-                new PeerConditions(false, Set.of(replicaA.getName(), replicaB.getName()), Set.of(replicaA.getName())));
-        writeContinuously(1_000);
-        impairLinks(primary, replicaA, replicaB);
-        impairLinks(replicaA, primary, replicaB);
-        impairLinks(replicaB, primary, replicaA);
-        scheduler.runFor(60_000);
+        delayLinks(primary, replicaA, replicaB);
+        delayLinks(replicaA, primary, replicaB);
+        delayLinks(replicaB, primary, replicaA);
+        writeContinuously(60_000);
         assertThat(getShard().primaryTerm()).isBetween(2L, 4L);
         assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();
     }
 
-    private void impairLinks(SimulatedNode node, SimulatedNode... peers) {
-        Set<String> peerNames = Stream.of(peers).map(SimulatedNode::getName).collect(Collectors.toSet());
-        setPeerConditions(node, new PeerConditions(false, peerNames, peerNames));
+    @Test
+    void returningCopyIsAdmittedOnAUniformlySlowNetwork() {
+        stopAndAwaitRemoval(replicaA);
+        delayLinks(primary, replicaA, replicaB);
+        writeContinuously(3_000);
+        replicaA.startProcess();
+        writeContinuously(2_500);
+        assertThat(isInSyncSet(replicaA)).isTrue();
     }
 
-    private void setPeerConditions(SimulatedNode node, PeerConditions conditions) {
-        node.getProcess().runOnHost(host -> host.setPeerConditions(conditions));
-        scheduler.runFor(1);
+    private void delayLinks(SimulatedNode sender, SimulatedNode... receivers) {
+        for (SimulatedNode receiver : receivers) {
+            network.delayLink(sender.getName(), receiver.getName(), 250);
+        }
     }
 
     private void writeWithDelayedDelivery(long delayMillis, int deliveryCount) {

@@ -176,7 +176,7 @@ class MergeScenarioTest extends Scenario {
         ShardMessage last = acknowledgments.getLast();
         var complete = (ToPrimary.Acknowledgment) last.payload();
         var beforeRecord = new ToPrimary.Acknowledgment(
-                complete.durableRanges(), -1, false, false, complete.windowBytes(), complete.syncTimes());
+                complete.durableRanges(), -1, false, false, complete.windowBytes(), complete.load());
         deliverWithPayload(replicaA, replicaB, last, beforeRecord);
         scheduler.runFor(50);
 

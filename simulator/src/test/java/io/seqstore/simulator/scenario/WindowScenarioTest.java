@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class WindowScenarioTest extends Scenario {
     @Override
     ClusterSpec getSpec() {
-        return ClusterSpec.DEFAULT.withLimits(new ReplicationLimits(4, 100, 1 << 20, 1 << 20, 1 << 20, 16_384));
+        return ClusterSpec.DEFAULT.withLimits(new ReplicationLimits(4, 4_000, 1 << 20, 1 << 20, 1 << 20, 16_384));
     }
 
     @Test

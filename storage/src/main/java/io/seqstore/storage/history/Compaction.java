@@ -3,28 +3,30 @@ package io.seqstore.storage.history;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.FaultPoints;
-import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.idindex.IdEntry;
+import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdRunMerger;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.Segment;
-import io.seqstore.storage.segment.SegmentAppender;
+import io.seqstore.storage.segment.SegmentInfo;
+import io.seqstore.storage.view.Decoder;
+import io.seqstore.storage.view.OperationView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
- * Writes the files that replace a sealed {@link FileSet}, without the tombstones up to a limit and the versions that
+ * Writes the files that replace a {@link FileSet} that no longer changes, without the tombstones up to a limit and the versions that
  * operations up to that limit superseded. All are dropped in one commit, so no version outlives its tombstone.
  */
 public final class Compaction {
@@ -56,53 +58,65 @@ public final class Compaction {
     }
 
     /** Reports each sequence number that the operations in an inclusive range make droppable. It reads no source. */
-    public static void findDroppable(FileSet files, long fromSeqNo, long toSeqNo, LongConsumer consumer)
-            throws IOException {
+    public static void findDroppable(
+            FileSet files, long fromSeqNo, long toSeqNo, Decoder decoder, LongConsumer consumer) throws IOException {
         files.visitBatches(fromSeqNo, toSeqNo, (segment, location) -> {
-            findDroppable(segment.readMetadata(location), fromSeqNo, toSeqNo, consumer);
+            findDroppable(
+                    segment.openView(location, decoder),
+                    Math.max(fromSeqNo, segment.getInfo().minSeqNo()),
+                    toSeqNo,
+                    consumer);
             return true;
         });
     }
 
-    public static void findDroppable(Batch batch, long fromSeqNo, long toSeqNo, LongConsumer consumer) {
-        int endIndex = batch.isAppendOnly() ? 0 : batch.findCeilingIndex(toSeqNo + 1);
-        for (int index = batch.findCeilingIndex(fromSeqNo); index < endIndex; index++) {
-            findDroppable(batch, index, consumer);
+    public static void findDroppable(OperationView view, long fromSeqNo, long toSeqNo, LongConsumer consumer) {
+        if (!view.isAppendOnly()) {
+            int endIndex = view.findCeilingIndex(toSeqNo + 1);
+            for (int index = view.findCeilingIndex(fromSeqNo); index < endIndex; index++) {
+                findDroppable(view.getOperation(index), consumer);
+            }
         }
     }
 
     /** Reports the version that one operation supersedes, and the operation itself if it is a delete. */
-    public static void findDroppable(Batch batch, int index, LongConsumer consumer) {
-        if (batch.getPreviousSeqNo(index) >= 0) {
-            consumer.accept(batch.getPreviousSeqNo(index));
+    public static void findDroppable(Operation operation, LongConsumer consumer) {
+        if (operation.previousSeqNo() >= 0) {
+            consumer.accept(operation.previousSeqNo());
         }
-        if (batch.getType(index) == OperationType.DELETE) {
-            consumer.accept(batch.getSeqNo(index));
+        if (operation.type() == OperationType.DELETE) {
+            consumer.accept(operation.seqNo());
         }
     }
 
     /** Writes and syncs the new files. Returns false, having written nothing, if no operation can be dropped. */
-    public boolean writeFiles(CopyDirectory directory, int segmentBytes, long nowMillis) throws IOException {
-        findDroppable(input, input.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
+    public boolean writeFiles(CopyDirectory directory, SegmentRewriter rewriter, long nowMillis) throws IOException {
+        findDroppable(input, input.compactedSeqNo() + 1, limitSeqNo, rewriter.decoder(), droppedSeqNos::addLong);
         if (droppedSeqNos.isEmpty()) {
             return false;
         }
         List<Segment> group = new ArrayList<>();
         long previousRank = 0;
         for (Segment segment : input.segments()) {
-            long rank = droppedSeqNos.rankLong(segment.getInfo().lastSeqNo());
-            if (rank > previousRank || segment.getInfo().dataBytes() < segmentBytes / 16) {
-                group.add(segment);
-            } else {
-                rewriteSegments(group, directory, segmentBytes);
-                group.clear();
-                outputSegments.add(segment);
+            SegmentInfo info = segment.getInfo();
+            long rank = droppedSeqNos.rankLong(info.lastSeqNo());
+            // The start of a file that no longer counts can hold a dropped version.
+            boolean rewritten =
+                    rank > previousRank || info.minSeqNo() > 0 || info.dataBytes() < rewriter.segmentBytes() / 16;
+            if (!group.isEmpty() && (!rewritten || group.getFirst().getInfo().isSealed() != info.isSealed())) {
+                rewriteGroup(group, directory, rewriter);
             }
+            (rewritten ? group : outputSegments).add(segment);
             previousRank = rank;
         }
-        rewriteSegments(group, directory, segmentBytes);
+        if (!group.isEmpty()) {
+            rewriteGroup(group, directory, rewriter);
+        }
         FaultPoints.hit("compaction.segments_written");
-        outputRun = IdRunMerger.mergeRuns(directory, input.runs(), entry -> isRetained(entry, nowMillis));
+        outputRun = IdRunMerger.mergeRuns(directory, input.runs(), entry -> {
+            IdEntry kept = detachFromDroppedOperation(entry, rewriter.decoder());
+            return kept != null && isRetained(kept, nowMillis) ? kept : null;
+        });
         createdFiles.add(outputRun);
         replacedFiles.addAll(input.runs());
         return true;
@@ -136,32 +150,43 @@ public final class Compaction {
                 input.derivedSummary());
     }
 
-    private void rewriteSegments(List<Segment> segments, CopyDirectory directory, int segmentBytes) throws IOException {
-        try (SegmentAppender appender = new SegmentAppender(directory, List.of(), segmentBytes, limitSeqNo)) {
-            input.withSegments(segments).visitBatches(0, Long.MAX_VALUE, (segment, location) -> {
-                cancellationCheck.run();
-                Batch batch = segment.readBatch(location);
-                if (IntStream.range(0, batch.getOperationCount())
-                        .anyMatch(index -> droppedSeqNos.contains(batch.getSeqNo(index)))) {
-                    appender.appendOperations(batch, seqNo -> !droppedSeqNos.contains(seqNo));
-                } else {
-                    appender.appendBatch(batch);
-                }
-                return true;
-            });
-            appender.sealSegment();
-            List<Segment> written = appender.publishSegments();
-            outputSegments.addAll(written);
-            createdFiles.addAll(written);
-            replacedFiles.addAll(segments);
+    private void rewriteGroup(List<Segment> group, CopyDirectory directory, SegmentRewriter rewriter)
+            throws IOException {
+        List<Segment> written = rewriter.rewriteSegments(
+                directory, input.withSegments(group), droppedSeqNos, limitSeqNo, cancellationCheck);
+        outputSegments.addAll(written);
+        createdFiles.addAll(written);
+        replacedFiles.addAll(group);
+        group.clear();
+    }
+
+    /**
+     * A dropped version has a newer entry, which a merge does not recognize if either is a reference. The entry of a request
+     * outlives its first operation, and so needs its key again.
+     */
+    private @Nullable IdEntry detachFromDroppedOperation(IdEntry entry, Decoder decoder) throws IOException {
+        DocumentVersion value = entry.decodeValue();
+        if (!droppedSeqNos.contains(value.seqNo())) {
+            return entry;
         }
+        if (!entry.isRequest()) {
+            return value.deleted() ? entry : null;
+        }
+        if (!entry.isReference()) {
+            return entry;
+        }
+        OperationView view = requireNonNull(input.findCeilingView(value.seqNo(), decoder));
+        int index = view.findOperationIndex(value.seqNo());
+        return IdEntry.of(
+                IdKey.ofRequest(view.getOperation(index).requestId()),
+                new DocumentVersion(value.seqNo(), view.getTerm(index), 0, value.deleted()));
     }
 
     private boolean isRetained(IdEntry entry, long nowMillis) {
         cancellationCheck.run();
         DocumentVersion value = entry.decodeValue();
         long seqNo = value.seqNo();
-        if (!value.deleted() || seqNo > limitSeqNo) {
+        if (!value.deleted() || seqNo > limitSeqNo || entry.isReference()) {
             return true;
         }
         long requestMillis = entry.getRequestMillis();

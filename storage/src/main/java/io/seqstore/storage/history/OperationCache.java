@@ -6,26 +6,39 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceBlocks;
-import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.port.StoredOperation;
+import io.seqstore.storage.sealed.RangeView;
+import io.seqstore.storage.view.BatchAssembler;
+import io.seqstore.storage.view.BatchView;
+import io.seqstore.storage.view.Decoder;
+import io.seqstore.storage.view.OperationView;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps often-read operations of a node's copies, so that a get of a hot document decompresses no block. Thread-safe. */
+/**
+ * Keeps often-read operations of a node's copies, so that a get of a hot document decompresses no block. It also keeps
+ * often-read <em>groups</em> of sealed operations as rows, which are a tenth as costly to read. Thread-safe.
+ */
 public final class OperationCache {
     private static final int ENTRY_OVERHEAD_BYTES = 176;
 
+    /** About one row block, which adds a third to the cost of the get that builds it. */
+    private static final int GROUP_SLOT_COUNT = 64;
+
+    private static final int MAX_GROUP_BYTES = 4 * SourceBlocks.TARGET_BLOCK_BYTES;
+
+    /** Stands for a group that was read once. A get that is the only one in its group builds nothing. */
+    private static final byte[] READ_ONCE = new byte[0];
+
     /** Within one history a sequence number identifies one operation, which only a compaction removes. */
-    private record Key(StableHistory history, long historyId, long compactedSeqNo, long seqNo) {}
+    private record Key(StableHistory history, long historyId, long compactedSeqNo, long seqNo) {
+        Key toGroupKey() {
+            return new Key(history, historyId, compactedSeqNo, ~(seqNo / GROUP_SLOT_COUNT));
+        }
+    }
 
-    /** Encoded batches of one operation. A decoded one would take 1 KiB more. */
+    /** Encoded batches of one operation or group. A decoded one would take 1 KiB more. */
     private final Cache<Key, byte[]> operations;
-
-    private final Queue<SourceReader> idleReaders = new ConcurrentLinkedQueue<>();
 
     public OperationCache(long heapBytes) {
         operations = Caffeine.newBuilder()
@@ -50,29 +63,54 @@ public final class OperationCache {
         if (cached != null) {
             return cached;
         }
-        Batch batch = history.findCeilingBatch(seqNo);
-        int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
-        if (batch == null || index < 0) {
-            return null;
+        try (Decoder decoder = history.acquireDecoder()) {
+            byte[] group = operations.getIfPresent(key.toGroupKey());
+            OperationView view = group == null || group.length == 0 ? null : decoder.openBatch(Batch.wrap(group));
+            if (view == null || view.findOperationIndex(seqNo) < 0) {
+                view = history.findCeilingView(seqNo, decoder);
+            }
+            int index = view == null ? -1 : view.findOperationIndex(seqNo);
+            if (view == null || index < 0) {
+                return null;
+            }
+            if (view instanceof RangeView && (group == null || group.length == 0)) {
+                operations.put(key.toGroupKey(), group == null ? READ_ONCE : encodeGroup(view, index, seqNo));
+            }
+            return extractOperation(key, view, index);
         }
-        if (batch.getType(index) == OperationType.DELETE) {
-            return new StoredOperation(batch, index);
+    }
+
+    /** Returns the operations of a group that can share a batch with the one at {@code index}, unless they are large. */
+    private static byte[] encodeGroup(OperationView view, int index, long seqNo) {
+        if (view.readSource(index).length() > MAX_GROUP_BYTES / GROUP_SLOT_COUNT) {
+            return READ_ONCE;
         }
-        SourceBlocks sources = batch.getSources();
-        if (sources.getRawBytes() / sources.getSourceCount() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
-            // A slice would compress so large a document again.
-            sources.prefetchSource(batch.getSourceIndex(index));
-            return new StoredOperation(batch, index);
+        long firstSeqNo = seqNo / GROUP_SLOT_COUNT * GROUP_SLOT_COUNT;
+        int endIndex = view.findCeilingIndex(firstSeqNo + GROUP_SLOT_COUNT);
+        BatchBuilder builder = new BatchBuilder(view.getTerm(index), view.getMappingVersion(index));
+        long byteCount = 0;
+        for (int other = view.findCeilingIndex(firstSeqNo); other < endIndex && byteCount < MAX_GROUP_BYTES; other++) {
+            if (view.getTerm(other) == view.getTerm(index)
+                    && view.getMappingVersion(other) == view.getMappingVersion(index)) {
+                byteCount += BatchAssembler.copyOperation(view, other, builder);
+            }
         }
-        SourceReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), SourceReader::new);
-        BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
-        builder.copyOperation(batch, index, reader);
-        idleReaders.add(reader);
+        return builder.build().toByteArray();
+    }
+
+    private StoredOperation extractOperation(Key key, OperationView view, int index) {
+        if (view instanceof BatchView(Batch batch, var _) && batch.getType(index) == OperationType.INDEX) {
+            SourceBlocks sources = batch.getSources();
+            if (sources.getRawBytes() / sources.getSourceCount() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
+                // So large a document is not worth copying.
+                sources.prefetchSource(batch.getSourceIndex(index));
+                return new StoredOperation(batch, index);
+            }
+        }
+        BatchBuilder builder = BatchBuilder.createUncompressed(view.getTerm(index), view.getMappingVersion(index));
+        BatchAssembler.copyOperation(view, index, builder);
         Batch single = builder.build();
-        operations.put(
-                key,
-                Arrays.copyOfRange(
-                        single.getBuffer(), single.getOffset(), single.getOffset() + single.getEncodedLength()));
+        operations.put(key, single.toByteArray());
         return new StoredOperation(single, 0);
     }
 }

@@ -2,19 +2,22 @@ package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.GeneratedIds;
+import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdTable;
+import io.seqstore.storage.sealed.SealingPolicy;
 import io.seqstore.storage.segment.Segment;
+import io.seqstore.storage.view.BatchAssembler;
+import io.seqstore.storage.view.BatchView;
+import io.seqstore.storage.view.Decoder;
+import io.seqstore.storage.view.OperationView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,21 +26,29 @@ import org.jspecify.annotations.Nullable;
  * the fields and is never held during I/O. Callers that read pin an epoch of the {@link FileReclaimer}.
  */
 public final class StableHistory {
-    /** The heap that a decoded batch takes beyond its encoding. */
-    private static final int BATCH_OVERHEAD_BYTES = 768;
+    /** The share of overwrites is a moving average over about this many operations. */
+    private static final int RECENT_OPERATION_COUNT = 1 << 15;
+
+    /** Receives the operations of a batch or a sealed range from {@code fromSeqNo} on, and returns whether to continue. */
+    @FunctionalInterface
+    public interface ViewVisitor {
+        boolean visitView(OperationView view, long fromSeqNo);
+    }
 
     private final AtomicLong nodeHeapBytes;
-    private final NavigableMap<Long, Batch> unwrittenByLastSeqNo = new TreeMap<>();
+    private final Decoder.Pool decoders;
+    private final UnwrittenBatches unwritten = new UnwrittenBatches();
     private volatile FileSet files;
     private IdTable activeTable = new IdTable();
     private IdTable frozenTable = new IdTable();
     private long liveDocumentCount;
-    private long unwrittenBytes;
-    private long unwrittenOperationCount;
+    private long recentOperationCount;
+    private long recentObsoleteCount;
     private long heapBytes;
 
     /** @param nodeHeapBytes the sum of {@link #getHeapBytes} over the node, which this object keeps current */
-    public StableHistory(FileSet files, long liveDocumentCount, AtomicLong nodeHeapBytes) {
+    public StableHistory(FileSet files, long liveDocumentCount, AtomicLong nodeHeapBytes, Decoder.Pool decoders) {
+        this.decoders = decoders;
         this.files = files;
         this.liveDocumentCount = liveDocumentCount;
         this.nodeHeapBytes = nodeHeapBytes;
@@ -46,6 +57,7 @@ public final class StableHistory {
     /** Appends the next stable batch.  */
     public synchronized void addBatch(Batch batch) {
         int operationCount = batch.getOperationCount();
+        long previousLiveCount = liveDocumentCount;
         if (batch.hasOnlyGeneratedIds()
                 && batch.isAppendOnly()
                 && batch.getRequestIds().size() == 1) {
@@ -54,9 +66,13 @@ public final class StableHistory {
         } else {
             addOperations(batch);
         }
-        unwrittenByLastSeqNo.put(batch.getLastSeqNo(), batch);
-        unwrittenBytes += batch.getEncodedLength();
-        unwrittenOperationCount += operationCount;
+        if (recentOperationCount > RECENT_OPERATION_COUNT) {
+            recentOperationCount /= 2;
+            recentObsoleteCount /= 2;
+        }
+        recentOperationCount += operationCount;
+        recentObsoleteCount += operationCount - (liveDocumentCount - previousLiveCount);
+        unwritten.addBatch(batch);
         updateHeapBytes();
     }
 
@@ -103,16 +119,13 @@ public final class StableHistory {
 
     public @Nullable DocumentVersion findValue(IdKey key) throws IOException {
         DocumentVersion value;
-        List<IdRun> runs;
+        FileSet currentFiles;
         synchronized (this) {
             value = activeTable.findValue(key);
             value = value != null ? value : frozenTable.findValue(key);
-            runs = files.runs();
+            currentFiles = files;
         }
-        for (int index = runs.size() - 1; value == null && index >= 0; index--) {
-            value = runs.get(index).findValue(key);
-        }
-        return value;
+        return value != null ? value : currentFiles.findValue(key, decoders);
     }
 
     /** Returns the newest operation on a document. One that names a generated id follows the one that generated it. */
@@ -126,74 +139,136 @@ public final class StableHistory {
         if (request != null && parsed.itemIndex() < request.version() && request.seqNo() > files.unreplayableSeqNo()) {
             return new DocumentVersion(request.seqNo() + parsed.itemIndex(), request.term(), 1, false);
         }
-        Batch batch = request == null ? null : findCeilingBatch(request.seqNo());
-        if (request == null || batch == null) {
+        return request == null ? null : findGeneratedVersion(parsed, request.seqNo());
+    }
+
+    private @Nullable DocumentVersion findGeneratedVersion(GeneratedIds.ParsedId id, long requestSeqNo)
+            throws IOException {
+        try (Decoder decoder = acquireDecoder()) {
+            OperationView view = findCeilingView(requestSeqNo, decoder);
+            if (view == null) {
+                return null;
+            }
+            // Items that failed took no sequence number, so the operation is at or before this index.
+            for (int index = view.findCeilingIndex(requestSeqNo + id.itemIndex() + 1) - 1; index >= 0; index--) {
+                Operation operation = view.getOperation(index);
+                if (operation.seqNo() < requestSeqNo) {
+                    break;
+                }
+                if (operation.itemIndex() <= id.itemIndex()
+                        && operation.requestId().equals(id.requestId())) {
+                    return operation.itemIndex() == id.itemIndex() && operation.explicitId() == null
+                            ? new DocumentVersion(
+                                    operation.seqNo(),
+                                    view.getTerm(index),
+                                    operation.version(),
+                                    operation.type() == OperationType.DELETE)
+                            : null;
+                }
+            }
             return null;
         }
-        // Items that failed took no sequence number, so the operation is at or before this index.
-        for (int index = batch.findCeilingIndex(request.seqNo() + parsed.itemIndex() + 1) - 1;
-                index >= 0 && batch.getSeqNo(index) >= request.seqNo();
-                index--) {
-            if (batch.getItemIndex(index) <= parsed.itemIndex()
-                    && batch.getRequestId(index).equals(parsed.requestId())) {
-                return batch.getItemIndex(index) == parsed.itemIndex() && batch.hasGeneratedId(index)
-                        ? DocumentVersion.of(batch, index)
-                        : null;
-            }
-        }
-        return null;
     }
 
-    /** Returns the first batch that ends at or after {@code seqNo}. Its blocks may be loaded on use. */
-    public @Nullable Batch findCeilingBatch(long seqNo) throws IOException {
-        Segment segment;
-        synchronized (this) {
-            int segmentIndex = files.findCeilingIndex(seqNo);
-            if (segmentIndex == files.segments().size()) {
-                Map.Entry<Long, Batch> entry = unwrittenByLastSeqNo.ceilingEntry(seqNo);
-                return entry == null ? null : entry.getValue();
-            }
-            segment = files.segments().get(segmentIndex);
-        }
-        return segment.readMetadata(segment.readLocation(segment.findCeilingIndex(seqNo)));
+    /** The caller closes the result. */
+    public Decoder acquireDecoder() {
+        return decoders.acquireDecoder();
     }
 
-    /** Returns the whole batches that overlap an inclusive range, stopping once they total {@code maxBytes}. */
-    public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) throws IOException {
-        if (fromSeqNo > toSeqNo) {
-            return List.of();
-        }
+    /** Returns the first batch or sealed range that ends at or after {@code seqNo}. Its content may be loaded on use. */
+    public @Nullable OperationView findCeilingView(long seqNo, Decoder decoder) throws IOException {
         FileSet currentFiles;
-        List<Batch> unwritten;
+        List<UnwrittenBatches.Entry> entries;
         synchronized (this) {
             currentFiles = files;
-            unwritten = getUnwrittenBatches(fromSeqNo, toSeqNo, maxBytes);
+            entries = unwritten.findEntries(seqNo, Long.MAX_VALUE, 1);
         }
+        OperationView view = currentFiles.findCeilingView(seqNo, decoder);
+        return view != null || entries.isEmpty()
+                ? view
+                : decoder.openBatch(entries.getFirst().getBatch());
+    }
+
+    /**
+     * Returns batches that cover an inclusive range, stopping once they total {@code maxBytes}.
+     *
+     * @param portable see {@link BatchAssembler}
+     */
+    public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes, boolean portable) throws IOException {
         BatchCollector collector = new BatchCollector(maxBytes);
-        currentFiles.visitBatches(
-                fromSeqNo, toSeqNo, (segment, location) -> collector.addBatch(segment.readBatch(location)));
-        unwritten.forEach(collector::addBatch);
+        try (Decoder decoder = acquireDecoder()) {
+            visitViews(
+                    fromSeqNo,
+                    toSeqNo,
+                    maxBytes,
+                    decoder,
+                    (view, firstSeqNo) -> view instanceof BatchView rows
+                            ? collector.addBatch(rows.batch())
+                            : new BatchAssembler(portable, files.compactedSeqNo())
+                                    .assembleBatches(view, firstSeqNo, toSeqNo, collector::addBatch));
+        }
         return collector.batches;
     }
 
-    public synchronized List<Batch> getUnwrittenBatches(long fromSeqNo, long toSeqNo, long maxBytes) {
-        BatchCollector collector = new BatchCollector(maxBytes);
-        for (Batch batch : unwrittenByLastSeqNo.tailMap(fromSeqNo, true).values()) {
-            if (batch.getFirstSeqNo() > toSeqNo || !collector.addBatch(batch)) {
-                break;
+    /** Visits what overlaps an inclusive range, in order. Batches are whole; the unwritten ones end after {@code maxBytes}. */
+    public void visitViews(long fromSeqNo, long toSeqNo, long maxBytes, Decoder decoder, ViewVisitor visitor)
+            throws IOException {
+        if (fromSeqNo > toSeqNo) {
+            return;
+        }
+        FileSet currentFiles;
+        List<UnwrittenBatches.Entry> entries;
+        synchronized (this) {
+            currentFiles = files;
+            entries = unwritten.findEntries(fromSeqNo, toSeqNo, maxBytes);
+        }
+        boolean continues = currentFiles.visitBatches(
+                fromSeqNo,
+                toSeqNo,
+                (segment, location) -> visitor.visitView(
+                        location.isSealedRange()
+                                ? segment.openView(location, decoder)
+                                : decoder.openBatch(segment.readBatch(location)),
+                        Math.max(fromSeqNo, segment.getInfo().minSeqNo())));
+        for (int index = 0; continues && index < entries.size(); index++) {
+            continues = visitor.visitView(decoder.openBatch(entries.get(index).getBatch()), fromSeqNo);
+        }
+    }
+
+    /** Returns the segments and then the unwritten batches, as far as whole entries end at or before {@code limitSeqNo}. */
+    public List<SealingPolicy.Extent> listExtents(long limitSeqNo) throws IOException {
+        FileSet currentFiles;
+        SealingPolicy.Extent lastExtent;
+        synchronized (this) {
+            currentFiles = files;
+            lastExtent = unwritten.findExtent(limitSeqNo);
+        }
+        List<SealingPolicy.Extent> extents = new ArrayList<>();
+        for (Segment segment : currentFiles.segments()) {
+            SealingPolicy.Extent extent = segment.findExtent(limitSeqNo);
+            if (extent != null) {
+                extents.add(extent);
             }
         }
-        return collector.batches;
+        if (lastExtent != null) {
+            extents.add(lastExtent);
+        }
+        return extents;
     }
 
-    /** Publishes {@code segments}, which now also hold the first {@code batchCount} unwritten batches. */
-    public synchronized void publishSegments(List<Segment> segments, int batchCount) {
-        files = files.withSegments(segments);
-        for (int index = 0; index < batchCount; index++) {
-            Batch batch = unwrittenByLastSeqNo.pollFirstEntry().getValue();
-            unwrittenBytes -= batch.getEncodedLength();
-            unwrittenOperationCount -= batch.getOperationCount();
+    /** Returns the unwritten batches that start at or before {@code toSeqNo}. */
+    public List<Batch> getUnwrittenBatches(long toSeqNo) {
+        List<UnwrittenBatches.Entry> entries;
+        synchronized (this) {
+            entries = unwritten.findEntries(0, toSeqNo, Long.MAX_VALUE);
         }
+        return entries.stream().map(UnwrittenBatches.Entry::getBatch).toList();
+    }
+
+    /** Publishes {@code segments}, which now hold every operation through {@code lastSeqNo}. */
+    public synchronized void publishSegments(List<Segment> segments, long lastSeqNo) {
+        files = files.withSegments(segments);
+        unwritten.removeThrough(lastSeqNo);
         updateHeapBytes();
     }
 
@@ -217,7 +292,7 @@ public final class StableHistory {
 
     /** Replaces everything. */
     public synchronized void resetContent(FileSet newFiles, long newLiveDocumentCount) {
-        publishSegments(List.of(), unwrittenByLastSeqNo.size());
+        unwritten.removeThrough(Long.MAX_VALUE);
         files = newFiles;
         liveDocumentCount = newLiveDocumentCount;
         activeTable = new IdTable();
@@ -235,15 +310,24 @@ public final class StableHistory {
 
     /** Returns the number of superseded versions and tombstones. */
     public synchronized long getObsoleteOperationCount() {
-        return files.getOperationCount() + unwrittenOperationCount - liveDocumentCount;
+        return files.getOperationCount() + unwritten.getOperationCount() - liveDocumentCount;
+    }
+
+    /** Returns whether most recent operations have made an operation obsolete. */
+    public synchronized boolean isOverwriting() {
+        return 2 * recentObsoleteCount > recentOperationCount;
+    }
+
+    public synchronized long getUnwrittenRawBytes() {
+        return unwritten.getRawBytes();
     }
 
     public synchronized long getSizeBytes() {
-        return files.getSizeBytes() + unwrittenBytes;
+        return files.getSizeBytes() + unwritten.getEncodedBytes();
     }
 
     public synchronized long getUnwrittenHeapBytes() {
-        return unwrittenBytes + (long) BATCH_OVERHEAD_BYTES * unwrittenByLastSeqNo.size();
+        return unwritten.getHeapBytes();
     }
 
     public synchronized long getHeapBytes() {

@@ -11,6 +11,9 @@ import io.seqstore.common.wire.WireReader;
 
 /** A document id or a request id, encoded, with its hash. */
 public record IdKey(byte[] bytes, long hash) {
+    /** An absent key matches one of 100 million references with a probability of 0.04%. */
+    static final int SHORT_HASH_BITS = 38;
+
     /** UTF-8 never contains this byte, so a request key equals no document key. */
     private static final byte REQUEST_PREFIX = (byte) 0xFF;
 
@@ -47,6 +50,15 @@ public record IdKey(byte[] bytes, long hash) {
                 ? RequestId.readFrom(new WireReader(buffer, keyOffset + 1, 2 * Long.BYTES))
                         .getTimestampMillis()
                 : -1;
+    }
+
+    /** Returns the upper {@link #SHORT_HASH_BITS} of {@code hash}. */
+    static long getShortHash(long hash) {
+        return hash >>> (Long.SIZE - SHORT_HASH_BITS);
+    }
+
+    public boolean isRequest() {
+        return bytes[0] == REQUEST_PREFIX;
     }
 
     /** Returns the upper 31 bits of {@code hash}, by which runs are ordered. */

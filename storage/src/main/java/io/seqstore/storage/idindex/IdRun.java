@@ -16,29 +16,42 @@ import org.jspecify.annotations.Nullable;
 public final class IdRun implements DataFile {
     static final String EXTENSION = ".ids";
 
+    private final CopyDirectory directory;
     private final IdRunInfo info;
     private final LazyMapping mapping;
 
+    /** Lookups soon need every slot, so only the buckets are read without read-ahead. */
     public IdRun(CopyDirectory directory, IdRunInfo info) {
+        this(directory, info, BucketSlot.getSlotOffset(info.bucketCount()));
+    }
+
+    private IdRun(CopyDirectory directory, IdRunInfo info, long randomOffset) {
+        this.directory = directory;
         this.info = info;
-        mapping = new LazyMapping(directory.disk(), directory.resolveDataFile(info.fileNumber(), EXTENSION), null);
+        mapping = new LazyMapping(
+                directory.disk(), directory.resolveDataFile(info.fileNumber(), EXTENSION), null, randomOffset);
+    }
+
+    /** Returns another view of the file, with read-ahead, which the caller closes. */
+    IdRun openForScan() {
+        return new IdRun(directory, info, Long.MAX_VALUE);
     }
 
     public IdRunInfo getInfo() {
         return info;
     }
 
-    public @Nullable DocumentVersion findValue(IdKey key) throws IOException {
+    public @Nullable DocumentVersion findValue(IdKey key, IdEntry.Resolver resolver) throws IOException {
         // Every write looks up its request id. A new one skips the run, whose pages may have left the cache.
         if (IdKey.decodeRequestMillis(key.bytes(), 0) > info.newestRequestMillis()) {
             return null;
         }
         byte[] slot = readSlot(BucketSlot.getBucketIndex(key.hash(), info.bucketCount()));
         DocumentVersion value = null;
-        if (BucketSlot.mayContainKey(slot, key.hash())) {
+        if (BucketSlot.mayContainKey(slot, info.hasShortHashes() ? IdKey.getShortHash(key.hash()) : key.hash())) {
             WireReader bucket = readBucket(slot);
             while (value == null && bucket.hasRemaining()) {
-                value = IdEntry.readIfMatching(bucket, key);
+                value = IdEntry.readIfMatching(bucket, key, resolver);
             }
         }
         return value;
@@ -72,6 +85,12 @@ public final class IdRun implements DataFile {
 
     @Override
     public long computeDigest(LongConsumer progressListener) throws IOException {
+        try (IdRun scan = openForScan()) {
+            return scan.digestBuckets(progressListener);
+        }
+    }
+
+    private long digestBuckets(LongConsumer progressListener) throws IOException {
         FileFormat.ID_RUN.verifyHeader(mapping.readBytes(0, FileFormat.HEADER_BYTES), mapping.getPath());
         long digest = 0;
         for (int bucketIndex = 0; bucketIndex < info.bucketCount(); bucketIndex++) {

@@ -4,14 +4,22 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.storage.io.CopyDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Size-tiered merging, which keeps the number of runs logarithmic in the number of entries. Lists are oldest first. */
 public final class IdRunMerger {
     private static final int RUNS_PER_TIER = 4;
     private static final long LOWEST_TIER_ENTRY_COUNT = 16_384;
+
+    /** Decides what a merge stores for an entry. */
+    @FunctionalInterface
+    public interface EntryMapper {
+        /** Returns an entry with the same short hash, or null to drop it. */
+        @Nullable
+        IdEntry mapEntry(IdEntry entry) throws IOException;
+    }
 
     private IdRunMerger() {}
 
@@ -36,22 +44,27 @@ public final class IdRunMerger {
         return (Long.SIZE + 1 - Long.numberOfLeadingZeros(run.getInfo().entryCount() / LOWEST_TIER_ENTRY_COUNT)) / 2;
     }
 
-    /** Writes and syncs a run with the newest entry of each key, if {@code entryFilter} accepts that entry. */
-    public static IdRun mergeRuns(CopyDirectory directory, List<IdRun> runs, Predicate<IdEntry> entryFilter)
-            throws IOException {
+    /** Writes and syncs a run from the newest entry of each key, and from every reference. */
+    public static IdRun mergeRuns(CopyDirectory directory, List<IdRun> runs, EntryMapper mapper) throws IOException {
         Cursor[] cursors = runs.reversed().stream().map(Cursor::new).toArray(Cursor[]::new);
         long maxEntryCount =
                 runs.stream().mapToLong(run -> run.getInfo().entryCount()).sum();
         List<IdEntry> collidingEntries = new ArrayList<>();
-        try (IdRunWriter writer = new IdRunWriter(directory, maxEntryCount)) {
+        long newestRequestMillis = runs.stream()
+                .mapToLong(run -> run.getInfo().newestRequestMillis())
+                .max()
+                .orElse(0);
+        try (IdRunWriter writer = new IdRunWriter(directory, maxEntryCount, newestRequestMillis)) {
             for (long sortKey = -1; sortKey != Long.MAX_VALUE; ) {
                 long nextSortKey = Long.MAX_VALUE;
                 collidingEntries.clear();
                 for (Cursor cursor : cursors) {
                     for (; cursor.sortKey == sortKey; cursor.advanceEntry()) {
                         IdEntry entry = cursor.entry;
-                        if (entry != null && addIfAbsent(collidingEntries, entry) && entryFilter.test(entry)) {
-                            writer.appendEntry(entry);
+                        IdEntry mapped =
+                                entry != null && addIfAbsent(collidingEntries, entry) ? mapper.mapEntry(entry) : null;
+                        if (mapped != null) {
+                            writer.appendEntry(mapped);
                         }
                     }
                     nextSortKey = Math.min(nextSortKey, cursor.sortKey);
@@ -59,6 +72,8 @@ public final class IdRunMerger {
                 sortKey = nextSortKey;
             }
             return writer.finishRun();
+        } finally {
+            Arrays.stream(cursors).forEach(cursor -> cursor.run.close());
         }
     }
 
@@ -80,7 +95,7 @@ public final class IdRunMerger {
         private long sortKey = -1;
 
         Cursor(IdRun run) {
-            this.run = run;
+            this.run = run.openForScan();
         }
 
         void advanceEntry() throws IOException {

@@ -30,7 +30,9 @@ final class IdRunWriter implements Closeable {
     private long newestRequestMillis;
     private long digest;
 
-    IdRunWriter(CopyDirectory directory, long maxEntryCount) throws IOException {
+    /** @param newestRequestMillis covers the references among the entries, which have no timestamp */
+    IdRunWriter(CopyDirectory directory, long maxEntryCount, long newestRequestMillis) throws IOException {
+        this.newestRequestMillis = newestRequestMillis;
         this.directory = directory;
         fileNumber = directory.allocateFileNumber();
         bucketCount = Math.toIntExact(maxEntryCount / BucketSlot.ENTRIES_PER_BUCKET + 1);
@@ -44,7 +46,7 @@ final class IdRunWriter implements Closeable {
 
     void appendEntry(IdEntry entry) throws IOException {
         writeBucketsBefore(BucketSlot.getBucketIndex(entry.hash(), bucketCount));
-        BucketSlot.addKey(slot, entry.hash());
+        BucketSlot.addKey(slot, IdKey.getShortHash(entry.hash()));
         entry.writeTo(bucket);
         entryCount++;
         newestRequestMillis = Math.max(newestRequestMillis, entry.getRequestMillis());
@@ -59,7 +61,13 @@ final class IdRunWriter implements Closeable {
         return new IdRun(
                 directory,
                 new IdRunInfo(
-                        fileNumber, entryCount, bucketCount, bucketWriter.getOffset(), newestRequestMillis, digest));
+                        fileNumber,
+                        entryCount,
+                        bucketCount,
+                        bucketWriter.getOffset(),
+                        newestRequestMillis,
+                        digest,
+                        true));
     }
 
     private void writeBucketsBefore(int endIndex) throws IOException {

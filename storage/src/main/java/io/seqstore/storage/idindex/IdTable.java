@@ -60,7 +60,7 @@ public final class IdTable {
 
     /** Writes and syncs the entries as a new run. */
     public IdRun writeRun(CopyDirectory directory) throws IOException {
-        try (IdRunWriter writer = new IdRunWriter(directory, entryCount)) {
+        try (IdRunWriter writer = new IdRunWriter(directory, entryCount, 0)) {
             long[] sortedSlots = sortSlots();
             for (int index = 0; index < entryCount; index++) {
                 if (index % PREFETCH_COUNT == 0) {

@@ -18,11 +18,11 @@ import java.util.function.Consumer;
  */
 public enum FileFormat {
     WAL_CONTROL("SQWC", 2),
-    MANIFEST("SQMF", 2),
-    SEGMENT("SQSG", 1),
-    SEGMENT_INDEX("SQSI", 1),
-    ID_RUN("SQID", 1),
-    FILE_COPY("SQFC", 1),
+    MANIFEST("SQMF", 3),
+    SEGMENT("SQSG", 2),
+    SEGMENT_INDEX("SQSI", 2),
+    ID_RUN("SQID", 2),
+    FILE_COPY("SQFC", 2),
     DETACHED_COPY("SQDC", 1),
     SNAPSHOT("SQSN", 2),
     SNAPSHOT_INCREMENT("SQIN", 1),
@@ -89,7 +89,11 @@ public enum FileFormat {
         return new WireReader(bytes, HEADER_BYTES, length - HEADER_BYTES);
     }
 
-    /** A later version only appends fields to the body. */
+    /** Returns the format version of the file whose body {@link #readFile} returned. */
+    public static int getVersion(WireReader body) {
+        return LittleEndian.getInt(body.getBuffer(), 4);
+    }
+
     private boolean isReadable(int fileVersion) {
         return fileVersion >= 1 && fileVersion <= version;
     }

@@ -2,6 +2,7 @@ package io.seqstore.storage.io;
 
 import io.seqstore.common.Checksums;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.MemoryAdvice;
 import io.seqstore.common.wire.LittleEndian;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -12,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 public final class LazyMapping implements AutoCloseable {
     private final Disk disk;
     private final Path path;
+    private final long randomOffset;
     private volatile @Nullable MappedFile mapping;
 
-    /** A non-null {@code content} is used instead of a mapping. */
-    public LazyMapping(Disk disk, Path path, byte @Nullable [] content) {
+    /**
+     * @param content if not null, it is used instead of a mapping
+     * @param randomOffset the bytes from here on are read at random, without read-ahead
+     */
+    public LazyMapping(Disk disk, Path path, byte @Nullable [] content, long randomOffset) {
+        this.randomOffset = randomOffset;
         this.disk = disk;
         this.path = path;
         mapping = content == null ? null : new MappedFile(MemorySegment.ofArray(content), () -> {});
@@ -44,6 +50,7 @@ public final class LazyMapping implements AutoCloseable {
         MappedFile current = mapping;
         if (current == null) {
             current = disk.mapFile(path);
+            MemoryAdvice.adviseRandom(current.memory(), randomOffset);
             mapping = current;
         }
         return current;

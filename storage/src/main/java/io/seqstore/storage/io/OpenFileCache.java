@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
@@ -47,10 +48,18 @@ public final class OpenFileCache {
         }
 
         public byte[] readBytes(long offset, int length) throws IOException {
+            byte[] bytes = new byte[length];
+            readFully(offset, bytes, length);
+            return bytes;
+        }
+
+        /** Fills the first {@code length} bytes of {@code target}. */
+        public void readFully(long offset, byte[] target, int length) throws IOException {
             while (true) {
                 DiskFile file = openFile();
                 try {
-                    return file.readBytes(offset, length);
+                    file.read(offset, ByteBuffer.wrap(target, 0, length));
+                    return;
                 } catch (ClosedChannelException e) {
                     // An eviction, or an interrupt of any reader, closes the shared channel.
                     openFiles.asMap().remove(this, file);

@@ -5,6 +5,11 @@ import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.sealed.RangeRows;
+import io.seqstore.storage.sealed.RangeSealer;
+import io.seqstore.storage.sealed.SegmentKind;
+import io.seqstore.storage.view.BatchAssembler;
+import io.seqstore.storage.view.Decoder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,18 +18,19 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Extends a list of segments. It gathers small batches into compressed blocks and seals full segments. Not thread-safe. */
+/** Extends a list of segments. It gathers small batches into compressed blocks and finishes full segments. Not thread-safe. */
 public final class SegmentAppender implements Closeable {
-    /** Bounds the heap that the index of the unsealed segment takes, to 256 KiB. */
+    /** Bounds the heap that the index of the open segment takes, to 256 KiB. */
     private static final int MAX_BATCH_COUNT = 8000;
 
     private final CopyDirectory directory;
     private final int segmentBytes;
     private final long sparseSeqNo;
+    private final boolean sealed;
     private final List<Segment> segments;
     private final List<Segment> replacedViews = new ArrayList<>();
     private @Nullable SegmentWriter writer;
-    private boolean lastSegmentSealed;
+    private boolean lastSegmentFinished;
     private @Nullable GatheredBatch gathered;
 
     private static final class GatheredBatch {
@@ -40,10 +46,13 @@ public final class SegmentAppender implements Closeable {
     }
 
     /**
-     * @param segmentBytes the size at which a segment is sealed
+     * @param segmentBytes the size at which a segment is finished
      * @param sparseSeqNo batches that start at or below it are gathered even if their ranges are not adjacent
+     * @param sealed the kind of segment to write
      */
-    public SegmentAppender(CopyDirectory directory, List<Segment> segments, int segmentBytes, long sparseSeqNo) {
+    public SegmentAppender(
+            CopyDirectory directory, List<Segment> segments, int segmentBytes, long sparseSeqNo, boolean sealed) {
+        this.sealed = sealed;
         this.directory = directory;
         this.segments = new ArrayList<>(segments);
         this.segmentBytes = segmentBytes;
@@ -56,7 +65,7 @@ public final class SegmentAppender implements Closeable {
             appendOperations(batch, seqNo -> true);
         } else {
             writeGatheredBatch();
-            writeBatch(batch);
+            writeEntry(SegmentEntry.ofBatch(batch));
         }
     }
 
@@ -84,6 +93,31 @@ public final class SegmentAppender implements Closeable {
         gathered = target;
     }
 
+    /** Appends a sealed range that was verified. */
+    public void appendRange(byte[] range) throws IOException {
+        writeGatheredBatch();
+        writeEntry(SegmentEntry.ofRange(range));
+    }
+
+    /** Appends the rows of {@code sealer} as a range, which it returns, or as batches if that cannot be verified. */
+    public byte @Nullable [] appendRows(RangeSealer sealer, Decoder decoder) throws IOException {
+        RangeRows rows = sealer.getRows();
+        if (rows.getOperationCount() == 0) {
+            return null;
+        }
+        byte[] range = sealer.sealRows(decoder);
+        if (range != null) {
+            appendRange(range);
+            return range;
+        }
+        List<Batch> batches = new ArrayList<>();
+        new BatchAssembler(true, sparseSeqNo).assembleBatches(rows, 0, Long.MAX_VALUE, batches::add);
+        for (Batch batch : batches) {
+            appendBatch(batch);
+        }
+        return null;
+    }
+
     /** Writes everything appended so far, without syncing, and returns all segments. */
     public List<Segment> publishSegments() throws IOException {
         writeGatheredBatch();
@@ -108,9 +142,9 @@ public final class SegmentAppender implements Closeable {
     }
 
     /** Syncs the last segment and directs later batches to a new one. */
-    public void sealSegment() throws IOException {
+    public void finishSegment() throws IOException {
         releaseWriter();
-        lastSegmentSealed = true;
+        lastSegmentFinished = true;
     }
 
     /** Syncs the last segment and releases its descriptor and heap. A later batch reopens it. */
@@ -123,10 +157,10 @@ public final class SegmentAppender implements Closeable {
         }
     }
 
-    /** Replaces the first {@code segmentCount} segments, which must be sealed. */
-    public void replacePrefix(int segmentCount, List<Segment> replacements) {
-        segments.subList(0, segmentCount).clear();
-        segments.addAll(0, replacements);
+    /** Replaces the segments from {@code startIndex} to the exclusive {@code endIndex}, none of which may be open. */
+    public void replaceSegments(int startIndex, int endIndex, List<Segment> replacements) {
+        segments.subList(startIndex, endIndex).clear();
+        segments.addAll(startIndex, replacements);
     }
 
     private boolean canFollow(Batch previous, Batch next) {
@@ -139,37 +173,45 @@ public final class SegmentAppender implements Closeable {
         if (gathered != null) {
             Batch batch = gathered.builder.build();
             gathered = null;
-            writeBatch(batch);
+            writeEntry(SegmentEntry.ofBatch(batch));
         }
     }
 
-    private void writeBatch(Batch batch) throws IOException {
+    private void writeEntry(SegmentEntry entry) throws IOException {
         SegmentWriter target = writer == null ? openWriter() : writer;
-        target.appendBatch(batch);
+        target.appendEntry(entry);
         if (isFull(target.getInfo())) {
-            sealSegment();
+            finishSegment();
         }
     }
 
     private SegmentWriter openWriter() throws IOException {
         SegmentInfo info;
-        if (lastSegmentSealed || segments.isEmpty() || isFull(segments.getLast().getInfo())) {
-            info = SegmentInfo.ofEmpty(directory.allocateFileNumber());
+        if (lastSegmentFinished
+                || segments.isEmpty()
+                || !canReopen(segments.getLast().getInfo())) {
+            info = SegmentInfo.ofEmpty(directory.allocateFileNumber(), sealed);
         } else {
             info = segments.getLast().getInfo();
             replacedViews.add(segments.removeLast());
         }
         SegmentWriter opened = new SegmentWriter(directory, info);
         segments.add(opened.createView());
-        lastSegmentSealed = false;
+        lastSegmentFinished = false;
         writer = opened;
         return opened;
+    }
+
+    /** A segment whose start no longer counts is not extended, so that the next sealed range makes it obsolete. */
+    private boolean canReopen(SegmentInfo info) {
+        return info.kind() == (sealed ? SegmentKind.SEALED : SegmentKind.ROWS) && info.minSeqNo() == 0 && !isFull(info);
     }
 
     private boolean isFull(SegmentInfo info) {
         return info.dataBytes() >= segmentBytes || info.batchCount() >= MAX_BATCH_COUNT;
     }
 
+    /** Closes the last segment without syncing it. */
     @Override
     public void close() throws IOException {
         if (writer != null) {

@@ -6,6 +6,11 @@ import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.FileFormat;
+import io.seqstore.storage.sealed.RangeHeader;
+import io.seqstore.storage.sealed.RangeView;
+import io.seqstore.storage.view.BatchView;
+import io.seqstore.storage.view.Decoder;
+import io.seqstore.storage.view.OperationView;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -17,7 +22,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the batches in the first {@code maxBytes} bytes of a damaged segment, without its index. */
+/** Finds the batches and sealed ranges in the first {@code maxBytes} bytes of a damaged segment, without its index. */
 public record SegmentScanner(Disk disk, Path path, int maxBytes) {
     /** An unreadable sector loses this much. */
     private static final int READ_BYTES = 4096;
@@ -30,7 +35,7 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
     }
 
     /** Returns a scanner for each segment file, ordered by the first sequence number that it finds. */
-    public static List<SegmentScanner> listAllFiles(CopyDirectory directory) throws IOException {
+    public static List<SegmentScanner> listAllFiles(CopyDirectory directory, Decoder decoder) throws IOException {
         List<Map.Entry<Long, SegmentScanner>> scanners = new ArrayList<>();
         for (String name : directory.disk().listNames(directory.path())) {
             if (CopyDirectory.isDataFileName(name) && name.endsWith(Segment.DATA_EXTENSION)) {
@@ -39,7 +44,7 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
                     SegmentScanner scanner =
                             new SegmentScanner(directory.disk(), path, Math.toIntExact(file.getSize()));
                     LongSummaryStatistics seqNos = new LongSummaryStatistics();
-                    scanner.scanBatches(batch -> seqNos.accept(batch.getFirstSeqNo()), damage -> {});
+                    scanner.scanEntries(decoder, view -> seqNos.accept(getFirstSeqNo(view)), damage -> {});
                     scanners.add(Map.entry(seqNos.getMin(), scanner));
                 }
             }
@@ -50,36 +55,45 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
                 .toList();
     }
 
-    /** Reports each batch with intact metadata, whose blocks are verified on use, and each range between such batches. */
-    public void scanBatches(Consumer<Batch> batchConsumer, Consumer<String> damageListener) {
+    private static long getFirstSeqNo(OperationView view) {
+        return view instanceof RangeView range
+                ? range.getHeader().firstSeqNo()
+                : ((BatchView) view).batch().getFirstSeqNo();
+    }
+
+    /** Reports each entry with intact metadata, whose other bytes are verified on use, and the bytes between such entries. */
+    public void scanEntries(Decoder decoder, Consumer<OperationView> entryConsumer, Consumer<String> damageListener) {
         byte[] content = readContent(damageListener);
         for (int offset = FileFormat.HEADER_BYTES; offset < content.length; ) {
             int startOffset = offset;
-            Batch batch = decodeBatch(content, offset);
-            while (batch == null && offset < content.length) {
-                batch = decodeBatch(content, ++offset);
+            OperationView entry = decodeEntry(content, offset, decoder);
+            while (entry == null && offset < content.length) {
+                entry = decodeEntry(content, ++offset, decoder);
             }
             if (offset > startOffset) {
                 damageListener.accept(
                         "lost the operations from offset=" + startOffset + " to offset=" + offset + " of " + path);
             }
-            if (batch != null) {
-                batchConsumer.accept(batch);
-                offset += batch.getEncodedLength();
+            if (entry != null) {
+                entryConsumer.accept(entry);
+                offset += Batch.peekEncodedLength(content, offset);
             }
         }
     }
 
-    private static @Nullable Batch decodeBatch(byte[] content, int offset) {
-        if (!Batch.hasPlausiblePrefix(content, offset)) {
-            return null;
-        }
+    private static @Nullable OperationView decodeEntry(byte[] content, int offset, Decoder decoder) {
         try {
-            return Batch.wrapMetadata(
+            if (RangeHeader.hasPlausiblePrefix(content, offset)) {
+                return RangeView.wrap(content, offset, decoder);
+            }
+            if (!Batch.hasPlausiblePrefix(content, offset)) {
+                return null;
+            }
+            return decoder.openBatch(Batch.wrapMetadata(
                     content,
                     offset,
                     content.length - offset,
-                    (start, length) -> Arrays.copyOfRange(content, offset + start, offset + start + length));
+                    (start, length) -> Arrays.copyOfRange(content, offset + start, offset + start + length)));
         } catch (CorruptDataException e) {
             return null;
         }

@@ -1,6 +1,5 @@
 package io.seqstore.storage.segment;
 
-import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.storage.io.BufferedFileWriter;
 import io.seqstore.storage.io.CopyDirectory;
@@ -14,7 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Appends batches to one segment, whose index it also keeps on the heap. Not thread-safe. */
+/** Appends entries to one segment, whose index it also keeps on the heap. Not thread-safe. */
 final class SegmentWriter implements Closeable {
     private static final int WRITE_BUFFER_BYTES = 1 << 19;
     private static final ThreadLocal<ByteBuffer> WRITE_BUFFER =
@@ -25,7 +24,7 @@ final class SegmentWriter implements Closeable {
     private final OpenFileCache.Handle readHandle;
     private final Path indexPath;
     private final WireWriter index;
-    private final List<Batch> pendingBatches = new ArrayList<>();
+    private final List<SegmentEntry> pendingEntries = new ArrayList<>();
     private int pendingBytes;
     private SegmentInfo info;
     private int syncedIndexBytes;
@@ -53,49 +52,43 @@ final class SegmentWriter implements Closeable {
         return info;
     }
 
-    void appendBatch(Batch batch) throws IOException {
-        pendingBatches.add(batch);
-        pendingBytes += batch.getEncodedLength();
-        new BatchLocation(
-                        batch.getFirstSeqNo(),
-                        batch.getLastSeqNo(),
-                        info.dataBytes(),
-                        batch.getEncodedLength(),
-                        batch.getMetadataLength())
-                .writeTo(index);
-        info = info.withBatch(batch);
+    void appendEntry(SegmentEntry entry) throws IOException {
+        pendingEntries.add(entry);
+        pendingBytes += entry.getLength();
+        entry.createLocation(info.dataBytes()).writeTo(index);
+        info = info.withEntry(entry);
         if (pendingBytes >= WRITE_BUFFER_BYTES / 4 * 3) {
-            writePendingBatches();
+            writePendingEntries();
         }
     }
 
     /** The kernel's cost per byte is far lower in one large write than in one write per batch. */
-    private void writePendingBatches() throws IOException {
-        if (pendingBatches.isEmpty()) {
+    private void writePendingEntries() throws IOException {
+        if (pendingEntries.isEmpty()) {
             return;
         }
-        boolean firstWrite = pendingBatches.size() == info.batchCount();
+        boolean firstWrite = pendingEntries.size() == info.batchCount();
         BufferedFileWriter output =
                 new BufferedFileWriter(dataFile, firstWrite ? 0 : info.dataBytes() - pendingBytes, WRITE_BUFFER.get());
         if (firstWrite) {
             output.writeBytes(FileFormat.SEGMENT.createHeader().toByteArray());
         }
-        for (Batch batch : pendingBatches) {
-            output.writeBytes(batch.getBuffer(), batch.getOffset(), batch.getEncodedLength());
+        for (SegmentEntry entry : pendingEntries) {
+            output.writeBytes(entry.buffer(), entry.offset(), entry.getLength());
         }
         output.flush();
-        pendingBatches.clear();
+        pendingEntries.clear();
         pendingBytes = 0;
     }
 
     /** Returns a view of the batches so far. All views of one writer share a descriptor, so closing the last suffices. */
     Segment createView() throws IOException {
-        writePendingBatches();
+        writePendingEntries();
         return new Segment(directory, info, readHandle, index.getBuffer());
     }
 
     void sync() throws IOException {
-        writePendingBatches();
+        writePendingEntries();
         if (syncedIndexBytes < index.getLength()) {
             try (DiskFile indexFile = directory.disk().openForWrite(indexPath)) {
                 indexFile.write(

@@ -110,7 +110,7 @@ public final class WriteAheadLog implements Closeable {
         new WalDirectory(disk, path, null).replayFiles(visitor);
     }
 
-    /** Sets a non-blocking action that runs when the first record of a group is appended. */
+    /** Sets a non-blocking action that runs when the first record of a group is appended, and when the log fails. */
     public void setAppendListener(Runnable appendListener) {
         this.appendListener = appendListener;
     }
@@ -290,6 +290,7 @@ public final class WriteAheadLog implements Closeable {
             failure =
                     new IOException("the write-ahead log stopped at position=" + durablePosition + ": " + cause, cause);
             pendingFrames.clear();
+            appendListener.run();
         }
         return failure;
     }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -39,12 +40,13 @@ class IdIndexTest {
         }
 
         IdRun merged = IdRunMerger.mergeRuns(
-                directory, runs, entry -> !entry.decodeValue().deleted());
+                directory, runs, entry -> entry.decodeValue().deleted() ? null : entry);
 
         expected.values().removeIf(DocumentVersion::deleted);
         assertThat(merged.getInfo().entryCount()).isEqualTo(expected.size());
         for (int key = 0; key < keyCount; key++) {
-            assertThat(merged.findValue(IdKey.ofDocument("id-" + key))).isEqualTo(expected.get("id-" + key));
+            assertThat(merged.findValue(IdKey.ofDocument("id-" + key), _ -> null))
+                    .isEqualTo(expected.get("id-" + key));
         }
     }
 
@@ -59,11 +61,37 @@ class IdIndexTest {
         for (int index = 0; index < 100_000; index++) {
             long hash = IdKey.ofDocument("absent-" + index).hash();
             if (BucketSlot.mayContainKey(
-                    run.readSlot(BucketSlot.getBucketIndex(hash, run.getInfo().bucketCount())), hash)) {
+                    run.readSlot(BucketSlot.getBucketIndex(hash, run.getInfo().bucketCount())),
+                    IdKey.getShortHash(hash))) {
                 falsePositiveCount++;
             }
         }
         assertThat(falsePositiveCount).isLessThan(1000);
+    }
+
+    @Test
+    void referencesAreSmallAndOnlyTheOperationDecidesTheMatch() throws IOException {
+        IdTable table = new IdTable();
+        for (int key = 0; key < 100_000; key++) {
+            table.putEntry(createLongKey(key), new DocumentVersion(50_000_000 + key, 1, 1, false));
+        }
+        CopyDirectory directory = createDirectory();
+        IdRun full = table.writeRun(directory);
+
+        IdRun references = IdRunMerger.mergeRuns(directory, List.of(full), IdEntry::toReference);
+
+        assertThat(full.getSizeBytes() / 100_000).isGreaterThan(45);
+        assertThat(references.getSizeBytes() / 100_000).isLessThan(13);
+        for (int key = 0; key < 100_000; key++) {
+            DocumentVersion expected = new DocumentVersion(50_000_000 + key, 1, 1, false);
+            assertThat(references.findValue(createLongKey(key), seqNo -> seqNo == expected.seqNo() ? expected : null))
+                    .isEqualTo(expected);
+            assertThat(references.findValue(createLongKey(key), _ -> null)).isNull();
+        }
+    }
+
+    private static IdKey createLongKey(int number) {
+        return IdKey.ofDocument(new UUID(number, number).toString());
     }
 
     private static CopyDirectory createDirectory() {

@@ -11,8 +11,12 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,8 @@ public final class Recorder implements AutoCloseable {
     private final AtomicLong nextValue = new AtomicLong();
     private final Set<String> modelCheckKinds = new HashSet<>();
     private final Set<String> notedErrors = ConcurrentHashMap.newKeySet();
+    private final Queue<Exchange> failures = new ConcurrentLinkedQueue<>();
+    private volatile List<JsonClient> failoverClients = List.of();
 
     public record Exchange(Event.Call call, int status, JsonNode body) {
         /** Returns the item's own result, or the failure of the whole bulk. */
@@ -60,7 +66,27 @@ public final class Recorder implements AutoCloseable {
         return System.nanoTime() - originNanos;
     }
 
+    /**
+     * From now on, a request whose connection is refused goes to the next of {@code clients}, as with any Elasticsearch
+     * client, and the failures that remain are kept. A request that a node may have received is never repeated.
+     */
+    public void enableFailover(List<JsonClient> clients) {
+        failoverClients = clients;
+    }
+
+    public List<Exchange> getFailures() {
+        return List.copyOf(failures);
+    }
+
     public Exchange sendRequest(JsonClient client, String method, String path, @Nullable Object body) {
+        Exchange exchange = sendOnce(client, method, path, body);
+        for (Iterator<JsonClient> next = failoverClients.iterator(); exchange.status == NOT_SENT && next.hasNext(); ) {
+            exchange = sendOnce(next.next(), method, path, body);
+        }
+        return exchange;
+    }
+
+    private Exchange sendOnce(JsonClient client, String method, String path, @Nullable Object body) {
         long startNanos = getTimeNanos();
         int status;
         JsonNode responseBody = MissingNode.getInstance();
@@ -123,6 +149,9 @@ public final class Recorder implements AutoCloseable {
     /** All requests are valid and their indices exist, so only statuses 429, 503 and 504 are acceptable errors. */
     public void recordFailure(Exchange exchange) {
         int status = exchange.status;
+        if (status != 200 && !failoverClients.isEmpty()) {
+            failures.add(exchange);
+        }
         if (status >= 400 && status != 429 && status != 503 && status != 504) {
             recordEvent(new Event.InvalidResponse(exchange.toString()));
         } else if (status >= 429

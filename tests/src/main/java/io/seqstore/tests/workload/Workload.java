@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -194,6 +195,12 @@ public final class Workload implements AutoCloseable {
     /** Starts one write at every node, without waiting for the responses. */
     public void sendExtraWrites() {
         clients.forEach(target -> threads.execute(() -> sendRequest(registers::writeRegister, target)));
+    }
+
+    /** Lets the clients {@linkplain Recorder#enableFailover fail over}, and returns the supplier of the requests that still fail. */
+    public Supplier<List<Recorder.Exchange>> enableFailover() {
+        recorder.enableFailover(clients);
+        return recorder::getFailures;
     }
 
     public long getTimeNanos() {

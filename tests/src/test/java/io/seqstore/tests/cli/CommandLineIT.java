@@ -146,8 +146,9 @@ class CommandLineIT {
                 .matcher(Files.readString(CommandResult.HOME.resolve("config/prometheus-alerts.yml")))
                 .results()
                 .map(match -> "\n" + match.group())
-                // It has a series only while a node is absent, which HealthReportingIT covers.
-                .filter(name -> !name.endsWith("_absent_node"))
+                // These have series only for an absent node or a policy, which HealthReportingIT and SnapshotPolicyIT
+                // cover.
+                .filter(name -> !name.endsWith("_absent_node") && !name.contains("_snapshot_policy_"))
                 .toList();
         assertThat(client.get("/metrics").text()).contains(seriesNames);
         assertThat(client.get("/_health/ready").text()).isEqualTo("ready\n");

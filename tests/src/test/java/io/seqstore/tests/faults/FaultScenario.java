@@ -134,6 +134,10 @@ final class FaultScenario implements AutoCloseable {
         }
     }
 
+    Workload getWorkload() {
+        return workload;
+    }
+
     long getRejectedBulkCount() {
         return workload.getRejectedBulkCount();
     }

@@ -12,8 +12,7 @@ import io.seqstore.common.Release;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.history.Event;
-import io.seqstore.tests.history.History;
-import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.history.Recorder.Exchange;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.upgrade.NextRelease;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +39,8 @@ class RollingUpgradeIT {
     private static final int ADDED_INDEX_DOCUMENT_COUNT = 40;
 
     private final List<String> addedIndices = new ArrayList<>();
+    private final Map<String, Long> stopTimesNanos = new HashMap<>();
+    private final List<Event.Call> outages = new ArrayList<>();
     private FaultScenario scenario;
     private TestCluster cluster;
 
@@ -52,6 +54,7 @@ class RollingUpgradeIT {
             scenario = started;
             cluster = started.cluster;
             cluster.waitForGreen();
+            Supplier<List<Exchange>> failures = scenario.getWorkload().enableFailover();
 
             restartRack(RACKS.getFirst(), nextBuild);
             verifyMixedCluster();
@@ -69,8 +72,8 @@ class RollingUpgradeIT {
                 assertThat(count.path("count").asInt()).as(index).isEqualTo(ADDED_INDEX_DOCUMENT_COUNT);
             }
             scenario.stopWorkload();
-            assertThat(findFailedRequests(
-                            History.read(cluster.getOutputDirectory().resolve("history.ndjson"))))
+            assertThat(failures.get())
+                    .filteredOn(failure -> !demandsMissingCopy(failure))
                     .isEmpty();
             System.out.println(scenario.checkPromises());
         }
@@ -124,7 +127,8 @@ class RollingUpgradeIT {
                         .required("safe")
                         .asBoolean());
         for (String name : names) {
-            scenario.logStep("unavailable " + cluster.getNode(name).getHttpUrl());
+            scenario.logStep("stop " + name);
+            stopTimesNanos.put(name, scenario.getWorkload().getTimeNanos());
         }
         cluster.stopNodes(names.toArray(String[]::new));
     }
@@ -136,7 +140,9 @@ class RollingUpgradeIT {
             waitUntil(
                     name + " is ready",
                     () -> cluster.getClient(name).get("/_health/ready").isSuccessful());
-            scenario.logStep("ready " + cluster.getNode(name).getHttpUrl());
+            scenario.logStep(name + " is ready");
+            outages.add(new Event.Call(
+                    stopTimesNanos.get(name), scenario.getWorkload().getTimeNanos(), name));
         }
         scenario.recoverCluster();
     }
@@ -219,38 +225,15 @@ class RollingUpgradeIT {
         assertThat(cluster.readLog("node-1")).contains(NextReleaseCode.MANIFEST_READ_MESSAGE);
     }
 
-    /**
-     * Omits requests that were sent to a node while it restarted, which a load balancer sends to another, and gets that
-     * demand one particular copy.
-     */
-    private static List<Event> findFailedRequests(History history) {
-        List<Event.Call> outages = new ArrayList<>();
-        Map<String, Long> outageStartNanos = new HashMap<>();
-        for (Event.Note note : history.getEvents(Event.Note.class)) {
-            String[] words = note.text().split(" ");
-            if (words[0].equals("unavailable")) {
-                outageStartNanos.put(words[1], note.timeNanos());
-            } else if (words[0].equals("ready")) {
-                outages.add(new Event.Call(outageStartNanos.remove(words[1]), note.timeNanos(), words[1] + "/"));
-            }
-        }
-        List<Event> failedRequests = new ArrayList<>();
-        for (Event event : history.events()) {
-            Event.Call failedCall = switch (event) {
-                case Event.Bulk bulk when !bulk.outcomes().stream().allMatch(Outcome::isAnswer) -> bulk.call();
-                case Event.RegisterRequest request when !request.outcome().isAnswer() -> request.call();
-                default -> null;
-            };
-            if (failedCall != null
-                    && !failedCall.target().contains("_only_nodes")
-                    && outages.stream()
-                            .noneMatch(outage -> failedCall.target().startsWith(outage.target())
-                                    && failedCall.startNanos() <= outage.endNanos()
-                                    && failedCall.endNanos() >= outage.startNanos())) {
-                failedRequests.add(event);
-            }
-        }
-        return failedRequests;
+    /** Returns whether {@code failure} is a read that only one node may answer, while that node restarts or if it lacks a shard. */
+    private boolean demandsMissingCopy(Exchange failure) {
+        Event.Call call = failure.call();
+        boolean restarting = outages.stream()
+                .anyMatch(outage -> call.target().contains("_only_nodes:" + outage.target())
+                        && call.startNanos() <= outage.endNanos()
+                        && call.endNanos() >= outage.startNanos());
+        // No node holds all shards of an index.
+        return failure.status() == 503 && (restarting || call.target().contains("_search?preference=_only_nodes"));
     }
 
     private JsonNode getLevels() {

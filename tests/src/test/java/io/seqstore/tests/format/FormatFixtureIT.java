@@ -42,13 +42,13 @@ class FormatFixtureIT {
                 copyFiles(cluster.getNode("node-1").getDataDirectory(), zip.getPath("/"));
             }
         }
-        verifyArchive(archive);
+        verifyArchive(archive, false);
     }
 
     @ParameterizedTest
     @ValueSource(strings = "0.1.0")
     void opensDataDirectoryOfRelease(String version) throws Exception {
-        verifyArchive(MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + ".zip"));
+        verifyArchive(MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + ".zip"), true);
     }
 
     private static void writeContent(JsonClient client) {
@@ -73,13 +73,21 @@ class FormatFixtureIT {
                         && client.get("/logs/_operations?shard=0&from_seq_no=0").status() == 410);
     }
 
-    private static void verifyArchive(Path archive) throws Exception {
+    private static void verifyArchive(Path archive, boolean hasOnlyRows) throws Exception {
         try (TestCluster cluster = TestCluster.builder(1).create();
                 var zip = FileSystems.newFileSystem(archive)) {
             copyFiles(zip.getPath("/"), cluster.getNode("node-1").getDataDirectory());
             cluster.startAllNodes();
             cluster.waitForGreen();
             JsonClient client = cluster.getClient();
+
+            client.post("/logs/_flush").requireSuccess();
+            Polling.waitUntil("the rows are sealed in the background", () -> {
+                JsonNode sealing =
+                        client.get("/_nodes/stats/indices").requireSuccess().findValue("sealing");
+                return sealing.get("pending_copies").asInt() == 0
+                        && (sealing.get("encoded_ranges").asInt() > 0 || !hasOnlyRows);
+            });
 
             assertThat(client.get("/logs/_doc/unflushed").status()).isEqualTo(200);
             assertThat(client.get("/logs/_doc/deleted").status()).isEqualTo(404);

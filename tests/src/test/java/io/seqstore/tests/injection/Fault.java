@@ -36,5 +36,8 @@ public sealed interface Fault {
     /** Silently discards the next {@code count} batches that a primary sends to a replica. */
     record BatchLoss(int count) implements Fault {}
 
+    /** Silently discards every request of one type to one node. */
+    record RequestLoss(String nodeName, int messageType) implements Fault {}
+
     record ClockJump(long offsetMillis) implements Fault {}
 }

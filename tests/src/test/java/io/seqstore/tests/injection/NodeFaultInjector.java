@@ -21,6 +21,10 @@ public final class NodeFaultInjector implements FaultInjector {
             case Fault.MessageLoss(double probability, int maxCount)
             when isDataMessage(subject) && ThreadLocalRandom.current().nextDouble() < probability -> maxCount;
             case Fault.BatchLoss(int count) when name.equals("replication.live_batch") -> count;
+            case Fault.RequestLoss(String nodeName, int messageType)
+            when subject instanceof MessageRoute route
+                    && route.destination().name().equals(nodeName)
+                    && route.messageType() == messageType -> Integer.MAX_VALUE;
             default -> 0;
         };
         if (maxDropCount == 0) {

@@ -32,7 +32,10 @@ class ExpensiveSearchIT {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = TestCluster.builder(1).withSetting("node.processors", "2").start();
+        cluster = TestCluster.builder(1)
+                .withSetting("node.processors", "2")
+                .withSetting("search.memory_limit", "400mb")
+                .start();
         client = cluster.getClient();
         SampleLogs.createIndex(cluster, "logs", "{\"number_of_shards\":2,\"number_of_replicas\":0}", 0, 60_000);
     }
@@ -83,11 +86,16 @@ class ExpensiveSearchIT {
             }
             pagePath.set(
                     "/_search/scroll/" + firstPage.getJson().path("_scroll_id").asText());
-            List<CompletableFuture<JsonResponse>> searches = startSearches(2, "1800ms");
+            // A cheap page precedes expensive searches, unless these have started the 32 jobs that an index may have.
+            List<CompletableFuture<JsonResponse>> searches = startSearches(20, "4s");
             Polling.waitUntil(
                     "the searches run",
                     () -> searches.getFirst().isDone()
-                            || SearchMemoryIT.readReservedBytes(client) > 16.0 * EXPENSIVE_BODY.length() + 100_000);
+                            || client.get("/_nodes/stats/indices")
+                                            .requireSuccess()
+                                            .findValue("query_current")
+                                            .asInt()
+                                    == 32);
             int status = client.get(pagePath.get()).status();
             searches.forEach(CompletableFuture::join);
             return status == 504;

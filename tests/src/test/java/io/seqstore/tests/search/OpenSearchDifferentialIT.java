@@ -95,7 +95,9 @@ class OpenSearchDifferentialIT {
                 .requireSuccess();
     }
 
+    /** The last bulk of an index stays in the open tail, and the earlier ones are in segments. */
     private static void sendBulk(String index, String bulk) {
+        cluster.getClient().post("/" + index + "/_flush").requireSuccess();
         for (JsonClient client : List.of(openSearch.getClient(), cluster.getClient())) {
             assertThat(client.post("/" + index + "/_bulk?refresh=true", bulk)
                             .requireSuccess()
@@ -123,6 +125,11 @@ class OpenSearchDifferentialIT {
     @Test
     void sortsAndRendersSameHits() {
         compareRandomRequests(RandomRequests::createSortRequest);
+    }
+
+    @Test
+    void choosesSameHistogramIntervals() {
+        compareRandomRequests(REQUEST_COUNT / 10, RandomRequests::createAutoHistogramRequest);
     }
 
     @Test

@@ -38,6 +38,7 @@ class ShardCountIndependenceIT {
             RandomRequests::createBucketDetailsRequest,
             RandomRequests::createSortRequest,
             RandomRequests::createPipelineRequest,
+            RandomRequests::createAutoHistogramRequest,
             RandomRequests::createGroupingRequest,
             ShardCountIndependenceIT::createApproximationRequest);
 
@@ -76,6 +77,8 @@ class ShardCountIndependenceIT {
                                     .formatted(shardCount, mapping))
                     .requireSuccess();
             for (String bulk : bulks) {
+                // The last bulk stays in the open tail, and the earlier ones are in segments.
+                cluster.getClient().post(index + "/_flush").requireSuccess();
                 assertThat(cluster.getClient()
                                 .post(index + "/_bulk?refresh=true", bulk)
                                 .requireSuccess()

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -21,10 +19,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Writes unusual numbers, addresses and dates to fields of every type and date format. Each value that OpenSearch indexes
@@ -144,23 +141,10 @@ class ValueParsingDifferentialIT {
     /** OpenSearch ignores a second offset, adds the fraction of a negative epoch time, and splits seven digits as a date. */
     private static final Pattern MISREAD_DATE = Pattern.compile(".*Z\\+\\d+|-\\d+\\.\\d+|\\d{7}");
 
-    private static OpenSearchServer openSearch;
-    private static TestCluster cluster;
+    @RegisterExtension
+    static final ComparedServers SERVERS = new ComparedServers();
+
     private static int indexCount;
-
-    @BeforeAll
-    static void startServers() throws Exception {
-        openSearch = OpenSearchServer.start();
-        cluster = TestCluster.start(1);
-    }
-
-    @AfterAll
-    static void stopServers() throws IOException {
-        try (var _ = openSearch;
-                var _ = cluster) {
-            // Closes whichever has started.
-        }
-    }
 
     @Test
     void indexesSameNumbersAndAddresses() {
@@ -212,11 +196,11 @@ class ValueParsingDifferentialIT {
                     "{\"aggs\":{\"a\":{\"range\":{\"field\":\"f%d\",\"ranges\":[%s]}}}}".formatted(fieldIndex, ranges);
             Function<JsonClient, List<String>> printer = client ->
                     client.post(index + "/_search", body).requireSuccess().findValuesAsText("from_as_string");
-            List<String> texts = printer.apply(openSearch.getClient());
+            List<String> texts = printer.apply(SERVERS.getOpenSearch());
             // Without a locale, OpenSearch abbreviates the full names that a pattern asks for.
             if (fields.get(fieldIndex).has("locale")
                     || !fields.get(fieldIndex).toString().contains("EEEE")) {
-                softly.assertThat(printer.apply(cluster.getClient()))
+                softly.assertThat(printer.apply(SERVERS.getSeqstore()))
                         .as("%s", fields.get(fieldIndex))
                         .isEqualTo(texts);
             }
@@ -271,7 +255,7 @@ class ValueParsingDifferentialIT {
     }
 
     private static void createIndex(String index, ObjectNode properties) {
-        for (JsonClient client : List.of(openSearch.getClient(), cluster.getClient())) {
+        for (JsonClient client : List.of(SERVERS.getOpenSearch(), SERVERS.getSeqstore())) {
             client.put(
                             index,
                             Map.of(
@@ -287,7 +271,7 @@ class ValueParsingDifferentialIT {
     private static void assertSameValues(Map<ObjectNode, List<String>> valuesByField) {
         String index = "/values-" + indexCount++;
         ObjectNode properties = nameFields(valuesByField.keySet());
-        List<JsonClient> clients = List.of(openSearch.getClient(), cluster.getClient());
+        List<JsonClient> clients = List.of(SERVERS.getOpenSearch(), SERVERS.getSeqstore());
         createIndex(index, properties);
         StringBuilder bulk = new StringBuilder();
         properties.forEachEntry((name, field) -> {
@@ -301,8 +285,8 @@ class ValueParsingDifferentialIT {
                 client.post(index + "/_bulk?refresh=true", bulk.toString()).requireSuccess());
         List<String> differences = new ArrayList<>();
         properties.forEachEntry((name, field) -> {
-            Map<String, JsonNode> expected = readValues(openSearch.getClient(), index, name);
-            Map<String, JsonNode> actual = readValues(cluster.getClient(), index, name);
+            Map<String, JsonNode> expected = readValues(SERVERS.getOpenSearch(), index, name);
+            Map<String, JsonNode> actual = readValues(SERVERS.getSeqstore(), index, name);
             assertThat(expected).as("values of %s", field).isNotEmpty();
             expected.forEach((id, value) -> {
                 if (!value.equals(actual.get(id))) {

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -220,6 +221,37 @@ class SecuredClusterIT {
                 List.of("/_alias", "/_alias/logs-alias", "/_resolve/index/*", "/_cluster/health?level=shards")) {
             assertThat(tenant.get(path).text()).as(path).doesNotContain("private");
         }
+    }
+
+    @Test
+    void tasksNeedClusterPrivileges() throws InterruptedException {
+        JsonClient monitor = createApiKey("task-monitor", "1d", "{\"cluster\": [\"monitor\"]}");
+        assertThat(createIndexKey("tasks", "all").get("/_tasks").status()).isEqualTo(403);
+        monitor.get("/_tasks").requireSuccess();
+        assertThat(monitor.post("/_tasks/_cancel?actions=none").status()).isEqualTo(403);
+        admin.post("/_tasks/_cancel?actions=none").requireSuccess();
+
+        AtomicBoolean isListed = new AtomicBoolean();
+        Thread searches = Thread.startVirtualThread(() -> {
+            while (!isListed.get()) {
+                admin.get("/private/_search?q=secret-term");
+            }
+        });
+        try {
+            assertThat(listPrivateSearch(admin)).contains("secret-term");
+            assertThat(listPrivateSearch(monitor)).doesNotContain("secret-term");
+        } finally {
+            isListed.set(true);
+            searches.join();
+        }
+    }
+
+    private static String listPrivateSearch(JsonClient client) {
+        return Polling.retryUntilSuccess(
+                "a running search is listed",
+                () -> Optional.of(client.get("/_tasks?detailed").text())
+                        .filter(text -> text.contains("/private/_search"))
+                        .orElseThrow());
     }
 
     @Test

@@ -57,9 +57,9 @@ public final class NextRelease {
                         + ".decodeManifest(bytes);"));
         sourcePaths.add(patchSource(
                 directory,
-                "node/FeatureLevelTracker",
-                "this.file = file;",
-                "this.file = file; " + NEW_CODE + ".setDirectoryLevel(file::getLevel);"));
+                "storage/io/FeatureLevelFile",
+                "this.release = release;",
+                "this.release = release; " + NEW_CODE + ".setDirectoryLevel(this::getLevel);"));
         return compileSources(directory, sourcePaths);
     }
 

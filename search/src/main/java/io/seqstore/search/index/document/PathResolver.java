@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.BytesRef;
 
 /** Applies one mapping version: resolves member names to fields and objects. */
@@ -21,7 +22,13 @@ final class PathResolver {
 
     private static final int NODE_OVERHEAD_BYTES = 400;
 
-    final PathNode root = new PathNode("", "");
+    /** Readers may differ on an empty name, and on the replacement of a lone surrogate. */
+    private static final Pattern PLAIN_NAME = Pattern.compile("[^?\\uFFFD]+");
+
+    final PathNode root = new PathNode("", "", true);
+
+    /** The parent of copy_to targets, whose values are not at their paths. */
+    private final PathNode copyRoot = new PathNode("", "", false);
 
     private final TypeSelector types;
     private final ValueIndexer values;
@@ -61,7 +68,8 @@ final class PathResolver {
                     mapping.isDefined(path) && mapping.findEnclosingField(path) == null
                             ? path
                             : truncatePath(path, MAX_PATH_LENGTH + 1),
-                    text);
+                    text,
+                    parent.hasPlainPath && PLAIN_NAME.matcher(text).matches());
             if (isCaching()) {
                 parent.children.put(BytesRef.deepCopyOf(lookupKey), child);
                 cachedBytes += NODE_OVERHEAD_BYTES + 2 * name.length + child.path.length();
@@ -90,7 +98,10 @@ final class PathResolver {
         String path = node.path;
         // A dotted name stands for objects too.
         for (int dot = path.indexOf('.'); dot > 0; dot = path.indexOf('.', dot + 1)) {
-            addContainer(path.substring(0, dot));
+            String prefix = path.substring(0, dot);
+            if (!mapping.isFlatName(prefix)) {
+                addContainer(prefix);
+            }
         }
         Role role = selectRole(path);
         node.role = (role == Role.DYNAMIC || role == Role.FLATTENED_KEY) && node.hasBlankName ? Role.IGNORED : role;
@@ -166,7 +177,7 @@ final class PathResolver {
         for (String target : node.copyTargets) {
             PathNode targetNode = copyTargets.get(target);
             if (targetNode == null) {
-                targetNode = resolveChild(root, JsonScalar.ofString(target));
+                targetNode = resolveChild(copyRoot, JsonScalar.ofString(target));
                 if (isCaching()) {
                     copyTargets.put(target, targetNode);
                 }

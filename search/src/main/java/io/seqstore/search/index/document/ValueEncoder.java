@@ -30,7 +30,7 @@ final class ValueEncoder {
     private final LongConsumer longs;
     private final BytesConsumer strings;
     private final boolean coercing;
-    private final boolean lowercased;
+    private final boolean normalized;
     private final boolean isoTimestamps;
     private final @Nullable JsonScalar nullValue;
     private final @Nullable String constantValue;
@@ -51,7 +51,7 @@ final class ValueEncoder {
         nullValue = nullText == null ? null : JsonScalar.ofString(nullText);
         constantValue = field.getConstantValue();
         coercing = field.isCoercing();
-        lowercased = field.isLowercased();
+        normalized = field.hasNormalizer();
         isoTimestamps = field.dateFormat().prefersIsoTimestamps();
         ignoreAbove = Math.min(field.getIgnoreAbove(), IndexWriter.MAX_TERM_LENGTH);
         maximum = switch (field.typeName()) {
@@ -64,6 +64,15 @@ final class ValueEncoder {
         multiFields = field.multiFields().stream()
                 .map(multiField -> new ValueEncoder(multiField, sink))
                 .toArray(ValueEncoder[]::new);
+    }
+
+    /** Tells {@code sink} that this encoder and its multi-fields receive the scalars at {@code path}, or others if it is null. */
+    void declareSourcePath(DocumentSink sink, @Nullable String path) {
+        boolean verbatim = kind == FieldKind.KEYWORD && !normalized && nullValue == null && constantValue == null;
+        sink.declareSourcePath(field, verbatim ? path : null);
+        for (ValueEncoder multiField : multiFields) {
+            multiField.declareSourcePath(sink, path);
+        }
     }
 
     int getValueLength(JsonScalar value) {
@@ -102,7 +111,7 @@ final class ValueEncoder {
         if (constantValue != null && !constantValue.equals(value.getText())) {
             return false;
         }
-        JsonScalar term = lowercased
+        JsonScalar term = normalized
                 ? JsonScalar.ofBytes(BytesRef.deepCopyOf(field.normalizeTerm(value.getText())).bytes)
                 : value;
         if (term.length > IndexWriter.MAX_TERM_LENGTH) {

@@ -8,6 +8,8 @@ import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.Mapping;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each scalar to the field that can hold it, reports the others as ignored, and bounds a document's values. */
@@ -18,8 +20,15 @@ final class ValueIndexer {
     private static final long VALUE_BYTES_PER_SOURCE_BYTE = 6;
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
 
-    /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
-    record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {}
+    /**
+     * How one type of value is indexed at a dynamic path whose own type cannot hold it.
+     *
+     * @param parentTerm the term for {@link KeyedFields#UNTYPED_PARENTS}
+     */
+    record Fallback(
+            @Nullable ValueEncoder encoder,
+            boolean untyped,
+            @Nullable JsonScalar parentTerm) {}
 
     private final DynamicRules rules;
     private final TypeSelector types;
@@ -28,6 +37,7 @@ final class ValueIndexer {
     private final ValueEncoder ignoredPaths;
     private final ValueEncoder flattenedPaths;
     private final ValueEncoder untypedPaths;
+    private final ValueEncoder untypedParents;
     private final ValueEncoder untypedText;
 
     private @Nullable PathNode lastKeyedNode;
@@ -42,6 +52,7 @@ final class ValueIndexer {
         ignoredPaths = new ValueEncoder(FieldCatalog.IGNORED, sink);
         flattenedPaths = new ValueEncoder(KeyedFields.FLATTENED_PATHS, sink);
         untypedPaths = new ValueEncoder(KeyedFields.UNTYPED_PATHS, sink);
+        untypedParents = new ValueEncoder(KeyedFields.UNTYPED_PARENTS, sink);
         untypedText = new ValueEncoder(KeyedFields.UNTYPED_TEXT, sink);
     }
 
@@ -142,8 +153,8 @@ final class ValueIndexer {
 
     private boolean indexAsType(PathNode node, ValueType valueType, JsonScalar value) {
         Fallback fallback = node.fallbacks.computeIfAbsent(valueType, _ -> createFallback(node, valueType));
-        if (fallback.untyped && !node.hiddenByNesting) {
-            recordPath(node, untypedPaths);
+        if (fallback.untyped && recordPath(node, untypedPaths) && fallback.parentTerm != null) {
+            encodeWithinLimit(untypedParents, fallback.parentTerm);
         }
         if (fallback.encoder == null || !encodeWithMultiFields(fallback.encoder, value)) {
             return false;
@@ -161,23 +172,36 @@ final class ValueIndexer {
         FieldMapping field = rules.createField(node.path, valueType);
         FieldMapping variant = types.findVariant(node.path, field.kind());
         if (variant != null || (node.encoder != null && types.proposeField(field))) {
-            return new Fallback(createEncoder(node, variant != null ? variant : field, sink), false);
+            FieldMapping type = Objects.requireNonNull(types.findType(node.path));
+            return new Fallback(
+                    createEncoder(node, (variant != null ? variant : field).asVariantOf(type), sink), false, null);
         }
-        return types.selectUntyped(node.path)
-                ? new Fallback(createEncoder(node, field, keyedSink), true)
-                : new Fallback(null, false);
+        if (!types.selectUntyped(node.path)) {
+            return new Fallback(null, false, null);
+        }
+        String parentPath = Mapping.getParentPath(node.path);
+        String parentTerm = KeyedFields.createParentTerm(
+                parentPath, KeyedFields.countContainers(types.getContainers(), parentPath));
+        return new Fallback(
+                createEncoder(node, field, keyedSink),
+                true,
+                parentPath.isEmpty() ? null : JsonScalar.ofString(parentTerm));
     }
 
     private static ValueEncoder createEncoder(PathNode node, FieldMapping field, DocumentSink target) {
-        return new ValueEncoder(field, node.hiddenByNesting ? null : target);
+        ValueEncoder encoder = new ValueEncoder(field, node.hiddenByNesting ? null : target);
+        encoder.declareSourcePath(target, node.hasPlainPath ? node.path : null);
+        return encoder;
     }
 
-    /** The values of an array are consecutive, so a long path is counted once. */
-    private void recordPath(PathNode node, ValueEncoder paths) {
-        if (!node.equals(lastKeyedNode) && !node.hiddenByNesting) {
-            lastKeyedNode = node;
-            encodeWithinLimit(paths, node.getPathValue());
+    /** The values of an array are consecutive, so a long path is counted once. Returns whether it was. */
+    private boolean recordPath(PathNode node, ValueEncoder paths) {
+        if (node.equals(lastKeyedNode) || node.hiddenByNesting) {
+            return false;
         }
+        lastKeyedNode = node;
+        encodeWithinLimit(paths, node.getPathValue());
+        return true;
     }
 
     private boolean encodeWithMultiFields(ValueEncoder encoder, JsonScalar value) {

@@ -2,11 +2,10 @@ package io.seqstore.search.index.format;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import org.apache.lucene.search.AbstractDocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
 
-/** Iterates the documents that contain an exact phrase, by intersecting whole blocks of its terms' occurrences. */
-public final class PhraseCursor extends AbstractDocIdSetIterator {
+/** Matches a phrase whose terms have only direct postings, by intersecting whole blocks of its terms' occurrences. */
+final class PhraseCursor extends PhraseIterator {
     /** The rarest term is first. */
     private final OccurrenceCursor[] terms;
 
@@ -16,14 +15,16 @@ public final class PhraseCursor extends AbstractDocIdSetIterator {
     private int matchCount;
     private int index;
 
-    /** Each of {@code termCursors} is on the term that the phrase has at the corresponding one of {@code positions}. */
-    public PhraseCursor(TermCursor[] termCursors, int[] positions) {
+    PhraseCursor(TermCursor[] termCursors, int[] positions) {
         terms = new OccurrenceCursor[positions.length];
-        Arrays.setAll(terms, number -> new OccurrenceCursor(termCursors[number], positions[number]));
+        Arrays.setAll(
+                terms,
+                number -> new OccurrenceCursor(
+                        termCursors[number].segment, termCursors[number].entry.direct, positions[number]));
         Arrays.sort(terms, Comparator.comparingInt(term -> term.documentCount));
     }
 
-    /** Returns how often the current document contains the phrase. */
+    @Override
     public int getFrequency() {
         int end = index + 1;
         while (end < matchCount && Occurrences.getDocument(matches[end]) == doc) {

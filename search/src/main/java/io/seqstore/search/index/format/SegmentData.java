@@ -15,13 +15,14 @@ import java.util.function.LongConsumer;
  * served, and opening a segment does not read all of it.
  */
 public final class SegmentData {
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 8;
 
     static final int MAGIC = 0x47455351;
     static final int PAGE_SHIFT = 14;
     static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
     private static final int TRAILER_BYTES = 12;
+    private static final int MAX_SCAN_RUN_PAGES = 32;
     private static final ThreadLocal<byte[]> PAGE_BUFFERS = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
 
     final MappedBytes data;
@@ -107,9 +108,20 @@ public final class SegmentData {
         } while (page++ < lastPage);
     }
 
+    /** Reads the page at once, and after a run of verified pages, which suggests a scan, up to twice as many further ones. */
+    private void prefetchPages(int page) {
+        int runLength = 0;
+        while (runLength < Math.min(page, MAX_SCAN_RUN_PAGES) && verifiedPages[page - runLength - 1]) {
+            runLength++;
+        }
+        int stride = Integer.highestOneBit(runLength);
+        data.prefetchRange(page << PAGE_SHIFT, (stride > 0 && page % stride == 0 ? 2 * stride : 1) << PAGE_SHIFT);
+    }
+
     private void verifyPage(int page) {
         int offset = page << PAGE_SHIFT;
         int length = Math.min(PAGE_BYTES, contentBytes - offset);
+        prefetchPages(page);
         byte[] bytes = PAGE_BUFFERS.get();
         data.copyBytes(offset, bytes, 0, length);
         int actual = Checksums.computeCrc32c(bytes, 0, length);

@@ -1,0 +1,17 @@
+package io.seqstore.search.index.format;
+
+import java.util.Arrays;
+import org.apache.lucene.search.AbstractDocIdSetIterator;
+
+/** Iterates the documents that contain an exact phrase. Its cost is the document count of the rarest term. */
+public abstract class PhraseIterator extends AbstractDocIdSetIterator {
+    /** Each of {@code terms} is on the term that the phrase has at the corresponding one of {@code positions}. */
+    public static PhraseIterator create(TermCursor[] terms, int[] positions) {
+        return Arrays.stream(terms).anyMatch(term -> term.entry.hasTemplates)
+                ? new TemplatePhraseCursor(terms, positions)
+                : new PhraseCursor(terms, positions);
+    }
+
+    /** Returns how often the current document contains the phrase. */
+    public abstract int getFrequency();
+}

@@ -56,7 +56,7 @@ class RollingUpgradeIT {
             restartRack(RACKS.getFirst(), nextBuild);
             verifyMixedCluster();
             restartRacks(RACKS.subList(1, 3), nextBuild);
-            verifyNothingOfLevel2IsWritten();
+            verifyNothingOfLevel3IsWritten();
             restartRacks(RACKS.reversed(), CURRENT_BUILD);
             assertThat(getLevels().findValuesAsText("release")).containsExactly(Release.CURRENT.version());
             restartRacks(RACKS, nextBuild);
@@ -146,23 +146,23 @@ class RollingUpgradeIT {
         String next = NextRelease.RELEASE.version();
         JsonNode nodes = cluster.getClient("node-2").get("/_nodes").requireSuccess();
         assertThat(nodes.at("/nodes/node-1/seqstore/release").asText()).isEqualTo(next);
-        assertThat(nodes.at("/nodes/node-1/seqstore/max_feature_level").asInt()).isEqualTo(2);
+        assertThat(nodes.at("/nodes/node-1/seqstore/max_feature_level").asInt()).isEqualTo(3);
         assertThat(nodes.at("/nodes/node-2/seqstore/release").asText()).isEqualTo(current);
         assertThat(runSeqstore("status", getUrlOption()).output())
                 .contains(
-                        "feature level 1\n",
-                        "4 nodes on release " + current + ", feature levels 1 to 1",
-                        "2 nodes on release " + next + ", feature levels 1 to 2");
-        assertThat(runSeqstore("finalize-upgrade", "--level=2", getUrlOption()).requireStatus(1))
+                        "feature level 2\n",
+                        "4 nodes on release " + current + ", feature levels 1 to 2",
+                        "2 nodes on release " + next + ", feature levels 2 to 3");
+        assertThat(runSeqstore("finalize-upgrade", "--level=3", getUrlOption()).requireStatus(1))
                 .contains("not supported by 4 of the nodes", "[node-2] on release " + current);
         assertThat(cluster.readLog("node-1")).contains(NextReleaseCode.FIELD_ABSENT_MESSAGE);
         verifyNewSettingIsRefused();
     }
 
-    private void verifyNothingOfLevel2IsWritten() throws Exception {
+    private void verifyNothingOfLevel3IsWritten() throws Exception {
         assertThat(runSeqstore("finalize-upgrade", getUrlOption()).requireStatus(0))
-                .contains("the cluster is at feature level 1; pass --level 2");
-        assertThat(verifyNewSettingIsRefused()).allMatch(text -> text.contains("needs feature level 2"));
+                .contains("the cluster is at feature level 2; pass --level 3");
+        assertThat(verifyNewSettingIsRefused()).allMatch(text -> text.contains("needs feature level 3"));
         cluster.getClient().post("/check-*/_flush").requireSuccess();
         for (String name : cluster.getDataNodeNames()) {
             assertThat(readManifestVersions(name)).isNotEmpty().doesNotContain(NextReleaseCode.MANIFEST_VERSION);
@@ -192,10 +192,10 @@ class RollingUpgradeIT {
 
     private void finalizeUpgrade() throws Exception {
         scenario.logStep("finalize");
-        assertThat(runSeqstore("finalize-upgrade", "--level=2", getUrlOption()).requireStatus(0))
-                .contains("the cluster is at feature level 2");
+        assertThat(runSeqstore("finalize-upgrade", "--level=3", getUrlOption()).requireStatus(0))
+                .contains("the cluster is at feature level 3");
         JsonClient client = cluster.getClient();
-        assertThat(client.put("/_cluster/feature_level/1", null).text()).contains("cannot go back");
+        assertThat(client.put("/_cluster/feature_level/2", null).text()).contains("cannot go back");
         client.put("/archive", NEW_SETTING).requireSuccess();
         for (String name : cluster.getDataNodeNames()) {
             waitUntil(name + " writes the new manifest format", () -> {
@@ -212,7 +212,7 @@ class RollingUpgradeIT {
         cluster.setClassPath("node-1", CURRENT_BUILD);
         assertThatThrownBy(() -> cluster.startNodes("node-1"))
                 .hasMessageContaining(
-                        "feature level 2 by " + NextRelease.RELEASE + ", and cannot be opened by " + Release.CURRENT);
+                        "feature level 3 by " + NextRelease.RELEASE + ", and cannot be opened by " + Release.CURRENT);
         assertThat(describeFiles("node-1")).isEqualTo(files);
 
         startNodes(List.of("node-1"), nextBuild);

@@ -4,6 +4,7 @@ import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.cli.cluster.LocalNode;
+import io.seqstore.common.Release;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.checker.HistoryChecker;
 import io.seqstore.tests.checker.Violations;
@@ -88,8 +89,9 @@ class ReleaseUpgradeIT {
                     "node-3 names both releases",
                     () -> readLog(cluster, "node-3")
                             .lines()
-                            .anyMatch(
-                                    line -> line.contains("WARN") && line.contains("0.1.0") && line.contains("0.2.0")));
+                            .anyMatch(line -> line.contains("WARN")
+                                    && line.contains("0.1.0")
+                                    && line.contains(Release.CURRENT.version())));
             client.put("/logs/_doc/during", "{}").requireSuccess();
             assertThat(client.get("/_cluster/health")
                             .requireSuccess()

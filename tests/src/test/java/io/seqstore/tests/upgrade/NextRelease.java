@@ -13,10 +13,10 @@ import javax.tools.ToolProvider;
 
 /**
  * Builds a following release by compiling patched sources. It has another placement rule and a new message field, and from
- * feature level 2 a new index setting and a new manifest format.
+ * feature level 3 a new index setting and a new manifest format.
  */
 public final class NextRelease {
-    public static final Release RELEASE = new Release("99.0.0", 1, 2);
+    public static final Release RELEASE = new Release("99.0.0", 2, 3);
     public static final String SETTING_KEY = "index.archive_after";
 
     private static final String NEW_CODE = NextReleaseCode.class.getName();
@@ -29,8 +29,8 @@ public final class NextRelease {
         sourcePaths.add(patchSource(
                 directory,
                 "common/Release",
-                "CURRENT = new Release(\"" + Release.CURRENT.version() + "\", 1, 1)",
-                "CURRENT = new Release(\"" + RELEASE.version() + "\", 1, 2)"));
+                "CURRENT = new Release(\"" + Release.CURRENT.version() + "\", 1, FEATURE_LEVEL_0_3_0)",
+                "CURRENT = new Release(\"" + RELEASE.version() + "\", 2, 3)"));
         sourcePaths.add(patchTieBreakSeed(directory));
         sourcePaths.add(patchSource(
                 directory,
@@ -38,7 +38,7 @@ public final class NextRelease {
                 " ALL = List.of(",
                 " ALL = List.of(Setting.ofDuration(\"" + SETTING_KEY + "\", \"-1\"),",
                 "FEATURE_LEVELS = Map.of()",
-                "FEATURE_LEVELS = Map.of(\"" + SETTING_KEY + "\", 2)"));
+                "FEATURE_LEVELS = Map.of(\"" + SETTING_KEY + "\", 3)"));
         sourcePaths.add(patchSource(
                 directory,
                 "replication/message/ShardMessage",

@@ -17,7 +17,7 @@ public final class NextReleaseCode {
 
     private static final Set<String> PRINTED_MESSAGES = ConcurrentHashMap.newKeySet();
 
-    private static volatile IntSupplier directoryLevel = () -> 1;
+    private static volatile IntSupplier directoryLevel = () -> 2;
 
     private NextReleaseCode() {}
 
@@ -40,9 +40,9 @@ public final class NextReleaseCode {
         return knownFields;
     }
 
-    /** From level 2, wraps the content in a file that the previous release cannot read. */
+    /** From level 3, wraps the content in a file that the previous release cannot read. */
     public static byte[] encodeManifest(byte[] content) {
-        if (directoryLevel.getAsInt() < 2) {
+        if (directoryLevel.getAsInt() < 3) {
             return content;
         }
         WireWriter writer = new WireWriter()

@@ -8,6 +8,7 @@ import io.seqstore.common.wire.WireWriter;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,8 +26,10 @@ public final class IndexSettings {
             new Setting<>("index.history.retention_period", "12h", IndexSettings::parseNonNegativeDuration);
     public static final Setting<Duration> DELAYED_TIMEOUT =
             new Setting<>("index.unassigned.node_left.delayed_timeout", "10m", IndexSettings::parseNonNegativeDuration);
-    public static final Setting<Duration> GC_DELETES = Setting.ofDuration("index.gc_deletes", "60s");
-    public static final Setting<Duration> REFRESH_INTERVAL = Setting.ofDuration("index.refresh_interval", "1s");
+    public static final Setting<Duration> GC_DELETES =
+            new Setting<>("index.gc_deletes", "60s", IndexSettings::parseDuration);
+    public static final Setting<Duration> REFRESH_INTERVAL =
+            new Setting<>("index.refresh_interval", "1s", IndexSettings::parseDuration);
     public static final Setting<Integer> MAX_RESULT_WINDOW =
             Setting.ofInt("index.max_result_window", 10_000, 1, Integer.MAX_VALUE);
     public static final Setting<Integer> TOTAL_FIELDS_LIMIT =
@@ -228,8 +231,13 @@ public final class IndexSettings {
         }
     }
 
+    /** Earlier releases stored the unit M, and read it as minutes. */
+    private static Duration parseDuration(String text) {
+        return Quantities.parseDuration(text.toLowerCase(Locale.ROOT));
+    }
+
     private static Duration parseNonNegativeDuration(String text) {
-        Duration duration = Quantities.parseDuration(text);
+        Duration duration = parseDuration(text);
         if (duration.isNegative()) {
             throw new IllegalArgumentException("expected a duration of at least 0");
         }

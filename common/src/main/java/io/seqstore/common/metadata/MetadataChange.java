@@ -34,7 +34,9 @@ public sealed interface MetadataChange {
                         IndexSettings.readValues(reader),
                         reader.readList(WireReader::readString));
             case 2 -> new PutMapping(reader.readVarLong(), reader.readVarInt(), reader.readString());
-            case 3 -> new DeleteIndex(reader.readVarLong());
+            case 3 ->
+                new DeleteIndex(
+                        reader.readVarLong(), reader.hasRemaining() ? reader.readLong() : MetadataEntry.ANY_VERSION);
             case 4 -> new RequireIndexAbsent(reader.readString());
             case 5 -> new PutEntry(reader.readString(), reader.readString(), reader.readString(), reader.readLong());
             case 6 -> new DeleteEntry(reader.readString(), reader.readString(), reader.readLong());
@@ -71,10 +73,24 @@ public sealed interface MetadataChange {
         }
     }
 
-    record DeleteIndex(long indexId) implements MetadataChange {
+    /**
+     * @param expectedInSyncVersion a result of {@link #sumInSyncVersions}, or {@link MetadataEntry#ANY_VERSION}. A leader of release 0.2.0 ignores it.
+     */
+    record DeleteIndex(long indexId, long expectedInSyncVersion) implements MetadataChange {
+        public DeleteIndex(long indexId) {
+            this(indexId, MetadataEntry.ANY_VERSION);
+        }
+
+        /** Returns a number that grows with every change of an in-sync set of {@code index}. */
+        public static long sumInSyncVersions(ClusterMetadata metadata, IndexMetadata index) {
+            return metadata.getShards(index).stream()
+                    .mapToLong(ShardMetadata::inSyncVersion)
+                    .sum();
+        }
+
         @Override
         public void writeFields(WireWriter writer) {
-            writer.writeByte(3).writeVarLong(indexId);
+            writer.writeByte(3).writeVarLong(indexId).writeLong(expectedInSyncVersion);
         }
     }
 

@@ -34,6 +34,10 @@ public final class Quantities {
 
     /** Parses text such as {@code 30s}. {@code -1}, which disables a feature, gives a negative duration. */
     public static Duration parseDuration(String text) {
+        if (text.strip().endsWith("M")) {
+            throw new IllegalArgumentException(
+                    "the unit of [" + text + "] is ambiguous: use m for minutes, or d for days");
+        }
         return text.strip().equals("-1") ? Duration.ofMillis(-1) : Duration.ofNanos(parseQuantity(text, NANOS_BY_UNIT));
     }
 

@@ -79,7 +79,14 @@ final class TransactionExecutor {
             case MetadataChange.UpdateSettings update -> indices.add(updateSettings(metadata, update));
             case MetadataChange.PutMapping put -> indices.add(addMapping(metadata.getIndex(put.indexId()), put));
             case MetadataChange.DeleteIndex delete -> {
-                deletedIndexIds.add(metadata.getIndex(delete.indexId()).indexId());
+                IndexMetadata index = metadata.getIndex(delete.indexId());
+                if (delete.expectedInSyncVersion() != MetadataEntry.ANY_VERSION) {
+                    requireVersion(
+                            "the in-sync state of index [" + index.name() + "]",
+                            MetadataChange.DeleteIndex.sumInSyncVersions(metadata, index),
+                            delete.expectedInSyncVersion());
+                }
+                deletedIndexIds.add(index.indexId());
                 entries.add(DeletedIndices.createEntry(delete.indexId(), editor.getNextVersion()));
             }
             case MetadataChange.RequireIndexAbsent require -> requireIndexAbsent(metadata, require.name());

@@ -16,9 +16,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names to indices against current metadata, and creates missing write targets. Thread-safe. */
@@ -26,8 +27,11 @@ public final class Catalog {
 
     private final MetadataAccess metadataAccess;
     private final AliasMoves aliasMoves;
+    private final DeletionFence deletionFence;
     private final IndexDefinition defaults;
-    private final Map<String, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
+    private final Map<Creation, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
+
+    private record Creation(String name, CommitGuard guard) {}
 
     /** Indices, with the metadata version in which they were resolved. */
     public record ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters) {}
@@ -35,6 +39,7 @@ public final class Catalog {
     public Catalog(Settings settings, ControllerClient controller, Transport transport) {
         metadataAccess = new MetadataAccess(controller, transport);
         aliasMoves = new AliasMoves(metadataAccess);
+        deletionFence = new DeletionFence(metadataAccess);
         defaults = settings.get(NodeSettings.CLUSTER_CONTROLLERS).isEmpty()
                 ? IndexDefinition.EMPTY.withSetting(IndexSettings.NUMBER_OF_REPLICAS.key(), 0)
                 : IndexDefinition.EMPTY;
@@ -83,26 +88,35 @@ public final class Catalog {
         return findWriteIndex(metadata, name);
     }
 
-    /** Returns {@code metadata} once no index that has lost the alias {@code name} accepts writes through it. */
+    /** Returns {@code metadata} once no index that has lost the alias {@code name}, by a move or by its deletion, accepts writes through it. */
     public CompletableFuture<ClusterMetadata> confirmAliasMove(ClusterMetadata metadata, String name) {
-        return aliasMoves.confirmMove(metadata, name).thenApply(_ -> metadata);
+        return aliasMoves
+                .confirmMove(metadata, name)
+                .thenCompose(_ -> deletionFence.confirmName(name))
+                .thenApply(_ -> metadata);
     }
 
-    /** Creates an index or data stream, as the templates say, unless the name is in use. Concurrent calls share one attempt. */
-    public CompletableFuture<ClusterMetadata> createWriteTarget(String name) {
+    /** Creates an index or data stream, as the templates say, unless the name is in use. Concurrent calls with equal arguments share one attempt. */
+    public CompletableFuture<ClusterMetadata> createWriteTarget(String name, CommitGuard guard) {
         Consumer<IndexPlanner> creation = planner -> {
             if (IndexNames.isInUse(planner.getMetadata(), name)) {
                 return;
             }
             if (Templates.matchTemplates(planner.getMetadata(), name).target() == Templates.Target.INDEX) {
-                planner.createIndex(name, IndexDefinition.EMPTY);
+                // The caller has resolved and authorized the name, so it must not be resolved again.
+                IndexNames.validateName(name, false);
+                planner.createIndex(name, IndexDefinition.EMPTY, _ -> true);
             } else {
                 planner.createDataStream(name);
             }
         };
+        Creation key = new Creation(name, guard);
         CompletableFuture<ClusterMetadata> pending = pendingCreations.computeIfAbsent(
-                name, key -> CompletableFuture.supplyAsync(() -> commitPlan(creation), Thread::startVirtualThread));
-        return pending.whenComplete((metadata, failure) -> pendingCreations.remove(name, pending));
+                key,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> ScopedValue.where(CommitGuard.CURRENT, guard).call(() -> commitPlan(creation)),
+                        Thread::startVirtualThread));
+        return pending.whenComplete((metadata, failure) -> pendingCreations.remove(key, pending));
     }
 
     /** Commits what {@code plan} adds to a planner. It runs again after a conflict. Blocks. */
@@ -113,21 +127,22 @@ public final class Catalog {
     /** With {@code acceptsDataLoss}, deletes an index or moves an alias even if copies that do not answer may still accept writes */
     public ClusterMetadata commitPlan(Consumer<IndexPlanner> plan, boolean acceptsDataLoss) {
         Set<String> changedNames = new HashSet<>();
-        Function<ClusterMetadata, List<MetadataChange>> transaction = metadata -> {
-            IndexPlanner planner = new IndexPlanner(
-                    metadata,
-                    defaults,
-                    () -> metadataAccess.sampleClocksMillis().getMax());
+        DeletionFence.Request deletions = deletionFence.new Request();
+        // A sample can wait for a silent peer, so all attempts share one.
+        AtomicReference<ClockSample> clocks = new AtomicReference<>();
+        Supplier<ClockSample> clockSampler =
+                () -> clocks.updateAndGet(sample -> sample != null ? sample : metadataAccess.sampleClocks());
+        ClusterMetadata committed = metadataAccess.commitChanges(metadata -> {
+            IndexPlanner planner = new IndexPlanner(metadata, defaults, clockSampler);
             plan.accept(planner);
             List<MetadataChange> changes = planner.buildTransaction();
             Map<String, AliasMoves.Move> moves = planner.listAliasMoves();
             changedNames.addAll(moves.keySet());
             changes.addAll(aliasMoves.prepareMoves(metadata, moves, acceptsDataLoss));
+            changes.addAll(deletions.prepareChanges(planner, acceptsDataLoss));
             return changes;
-        };
-        ClusterMetadata committed = acceptsDataLoss
-                ? metadataAccess.commitChanges(transaction)
-                : new DeletionFence(metadataAccess).commitChanges(transaction);
+        });
+        deletions.completeDeletions();
         aliasMoves.completeMoves(committed, changedNames);
         return committed;
     }

@@ -48,6 +48,11 @@ public final class EntryType<T> {
         return entry == null ? MetadataEntry.ABSENT : entry.version();
     }
 
+    /** Returns a condition that the entry has not changed since {@code metadata}. */
+    MetadataChange createCondition(ClusterMetadata metadata, String name) {
+        return new MetadataChange.RequireEntry(kind, name, getVersion(metadata, name));
+    }
+
     /** Returns a change that stores {@code value}, or deletes the entry if that is null, unless it changed since {@code metadata}. */
     public MetadataChange createChange(ClusterMetadata metadata, String name, @Nullable T value) {
         long expectedVersion = getVersion(metadata, name);

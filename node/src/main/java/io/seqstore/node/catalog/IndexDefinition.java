@@ -33,6 +33,8 @@ public record IndexDefinition(
     /** Rollover, restore and alias moves keep their state in these settings. */
     private static final Set<String> INTERNAL_KEYS = Set.of(
             RolloverService.SOURCE_INDEX_ID_KEY,
+            RolloverService.REQUEST_KEY,
+            LifecyclePolicy.UNCONFIRMED_DATE_KEY,
             IndexPlanner.PROVIDED_NAME_KEY,
             IndexSettings.RESTORE_SOURCE_KEY,
             AliasFence.EPOCH.key());
@@ -98,6 +100,10 @@ public record IndexDefinition(
         return value;
     }
 
+    boolean isEmpty() {
+        return settings.isEmpty() && aliases.isEmpty() && mappings.stream().allMatch(JsonNode::isEmpty);
+    }
+
     IndexDefinition withOverrides(IndexDefinition overrides) {
         Map<String, String> mergedSettings = new TreeMap<>(settings);
         mergedSettings.putAll(overrides.settings);
@@ -110,7 +116,11 @@ public record IndexDefinition(
     }
 
     IndexDefinition withSetting(String key, Object value) {
-        return withOverrides(new IndexDefinition(Map.of(key, value.toString()), List.of(), Map.of()));
+        return withSettings(Map.of(key, value.toString()));
+    }
+
+    IndexDefinition withSettings(Map<String, String> values) {
+        return withOverrides(new IndexDefinition(values, List.of(), Map.of()));
     }
 
     void validate(ClusterMetadata metadata) {

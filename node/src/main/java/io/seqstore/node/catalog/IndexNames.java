@@ -11,8 +11,9 @@ import io.seqstore.search.query.DateMath;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,10 +23,15 @@ public final class IndexNames {
     static final String BACKING_INDEX_PREFIX = ".ds-";
 
     private static final Pattern INVALID_PART = Pattern.compile("[\\\\/*?\"<>| ,#:\\p{Cc}\\p{Cs}]|^[-_+]|^\\.{0,2}$");
-    private static final Pattern BACKING_INDEX = Pattern.compile("\\.ds-(.+)-\\d{4}\\.\\d{2}\\.\\d{2}-\\d+");
+    private static final Pattern BACKING_INDEX =
+            Pattern.compile("\\.ds-(.+)-\\d{4}\\.\\d{2}\\.\\d{2}-\\d+", Pattern.DOTALL);
     private static final Pattern NUMBERED_NAME = Pattern.compile("(.*-)(\\d{1,18})(>?)");
-    /** <code>{math}</code>, <code>{math{format}}</code> or <code>{math{format|zone}}</code>. */
-    private static final Pattern DATE_PLACEHOLDER = Pattern.compile("\\{([^{}]+)(?:\\{([^{}|]+)(?:\\|([^{}]+))?})?}");
+    /** An escaped brace, <code>{math}</code>, <code>{math{format}}</code> or <code>{math{format|zone}}</code>. */
+    private static final Pattern DATE_PLACEHOLDER =
+            Pattern.compile("\\\\[{}]|\\{([^{}]+)(?:\\{([^{}|]+)(?:\\|([^{}]+))?})?}");
+
+    /** The JDK formats nested optional sections by recursion. */
+    private static final int MAX_DATE_MATH_LENGTH = 4 * MAX_NAME_BYTES;
 
     private IndexNames() {}
 
@@ -94,21 +100,33 @@ public final class IndexNames {
         if (!name.startsWith("<") || !name.endsWith(">")) {
             return name;
         }
+        if (name.length() > MAX_DATE_MATH_LENGTH) {
+            throw StoreException.ofIllegalArgument(
+                    "an index name with date math must have at most " + MAX_DATE_MATH_LENGTH + " characters");
+        }
         long nowMillis = FaultPoints.getWallClockMillis();
         try {
-            return DATE_PLACEHOLDER
-                    .matcher(name.substring(1, name.length() - 1))
-                    .replaceAll(placeholder -> {
-                        ZoneId zone = ZoneId.of(requireNonNullElse(placeholder.group(3), "UTC"));
-                        Instant instant =
-                                DateMath.parseDate(placeholder.group(1), DateFormat.DEFAULT, zone, nowMillis, false);
-                        String format = requireNonNullElse(placeholder.group(2), "uuuu.MM.dd");
-                        return Matcher.quoteReplacement(
-                                DateTimeFormatter.ofPattern(format, Locale.ROOT).format(instant.atZone(zone)));
-                    });
+            return replacePlaceholders(name, placeholder -> {
+                ZoneId zone = ZoneId.of(requireNonNullElse(placeholder.group(3), "UTC"));
+                Instant instant = DateMath.parseDate(placeholder.group(1), DateFormat.DEFAULT, zone, nowMillis, false);
+                return DateFormat.forPattern(requireNonNullElse(placeholder.group(2), "uuuu.MM.dd"))
+                        .format(instant, zone);
+            });
         } catch (IllegalArgumentException | DateTimeException failure) {
             throw StoreException.ofIllegalArgument(
                     "invalid date math in index name [" + name + "]: " + failure.getMessage());
         }
+    }
+
+    /** Returns a pattern that matches every name to which {@code dateMathName} can resolve. */
+    static String toWildcardPattern(String dateMathName) {
+        return replacePlaceholders(dateMathName, _ -> "*");
+    }
+
+    private static String replacePlaceholders(String dateMathName, Function<MatchResult, String> replacer) {
+        return DATE_PLACEHOLDER
+                .matcher(dateMathName.substring(1, dateMathName.length() - 1))
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        match.group(1) == null ? match.group().substring(1) : replacer.apply(match)));
     }
 }

@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.settings.Setting;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
@@ -16,16 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Builds one transaction that creates or deletes indices and keeps aliases and data streams consistent with them. */
 public final class IndexPlanner {
     static final String ALREADY_EXISTS_TYPE = "resource_already_exists_exception";
     /** The name before date math was resolved, from which a rollover derives the next name. */
-    static final String PROVIDED_NAME_KEY = "index.lifecycle.provided_name";
-
-    /** Every group change and index deletion rewrites one entry, so that no group ever names a deleted index. */
-    private static final EntryType<Boolean> LOCKS = new EntryType<>("catalog_lock", Boolean.class);
+    public static final String PROVIDED_NAME_KEY = "index.lifecycle.provided_name";
 
     /** Dynamic mapping would make a timestamp in epoch milliseconds a long, which no date query matches. */
     private static final IndexDefinition DATA_STREAM_DEFAULTS = new IndexDefinition(
@@ -33,14 +32,15 @@ public final class IndexPlanner {
 
     private final ClusterMetadata metadata;
     private final IndexDefinition defaults;
-    private final LongSupplier latestClock;
+    private final Supplier<ClockSample> clockSampler;
     private final List<MetadataChange> changes = new ArrayList<>();
     private final Map<String, IndexGroup> editedGroups = new TreeMap<>();
     private final Set<String> deletedIndexNames = new HashSet<>();
+    private final Set<String> addedAliases = new HashSet<>();
     private final Set<String> rolledOverAliases = new HashSet<>();
 
-    IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults, LongSupplier latestClock) {
-        this.latestClock = latestClock;
+    IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults, Supplier<ClockSample> clockSampler) {
+        this.clockSampler = clockSampler;
         this.metadata = metadata;
         this.defaults = defaults;
     }
@@ -50,23 +50,44 @@ public final class IndexPlanner {
         return metadata;
     }
 
-    public long getLatestClockMillis() {
-        return latestClock.getAsLong();
+    /** Returns the index settings that set {@code dateSetting}, from which a lifecycle age counts, to the present time. */
+    public Map<String, String> createDateSettings(Setting<Long> dateSetting) {
+        ClockSample clocks = clockSampler.get();
+        String date = Long.toString(clocks.getCurrentLatestMillis());
+        return clocks.isConfirmed()
+                ? Map.of(dateSetting.key(), date)
+                : Map.of(dateSetting.key(), date, LifecyclePolicy.UNCONFIRMED_DATE_KEY, "true");
     }
 
-    /** Plans an index from its templates and {@code request}, and returns its name with date math resolved. */
-    public String createIndex(String providedName, IndexDefinition request) {
+    /**
+     * Plans an index from its templates and {@code request}, and returns its name with date math resolved.
+     *
+     * @param isAllowed must accept the resolved names of the index and of the aliases in {@code request}
+     */
+    public String createIndex(String providedName, IndexDefinition request, Predicate<String> isAllowed) {
         String name = IndexNames.resolveDateMath(providedName);
+        IndexResolver.checkAuthorization(isAllowed, name);
         requireUnusedName(name);
         Templates.Match match = Templates.matchTemplates(metadata, name);
-        if (match.target() == Templates.Target.DATA_STREAM) {
-            throw StoreException.ofIllegalArgument("cannot create index [" + name + "]: it matches template ["
-                    + match.templateName() + "], which creates data streams only");
-        }
-        IndexDefinition definition = match.definition().withOverrides(request);
-        addIndex(
-                name, name.equals(providedName) ? definition : definition.withSetting(PROVIDED_NAME_KEY, providedName));
-        definition.aliases().forEach((alias, options) -> addAlias(alias.replace("{index}", name), name, options));
+        IndexDefinition definition = switch (match.target()) {
+            case INDEX -> match.definition().withOverrides(request);
+            case DATA_STREAM_BY_DEFAULT -> request;
+            case DATA_STREAM ->
+                throw StoreException.ofIllegalArgument("cannot create index [" + name + "]: it matches template ["
+                        + match.templateName() + "], which creates data streams only");
+        };
+        // A policy resolves the stored name again without a caller, so every possible result must be allowed now.
+        boolean keepsDateMath =
+                !name.equals(providedName) && isAllowed.test(IndexNames.toWildcardPattern(providedName));
+        addIndex(name, keepsDateMath ? definition.withSetting(PROVIDED_NAME_KEY, providedName) : definition);
+        definition
+                .aliases()
+                .forEach((alias, options) -> addAlias(
+                        IndexResolver.resolveAllowedName(
+                                request.aliases().containsKey(alias) ? isAllowed : _ -> true,
+                                alias.replace("{index}", name)),
+                        name,
+                        options));
         return name;
     }
 
@@ -119,7 +140,8 @@ public final class IndexPlanner {
         }
         editedGroups.replaceAll((groupName, group) -> group.withoutMember(index.name()));
         if (deletedIndexNames.add(index.name())) {
-            changes.add(new MetadataChange.DeleteIndex(index.indexId()));
+            changes.add(new MetadataChange.DeleteIndex(
+                    index.indexId(), MetadataChange.DeleteIndex.sumInSyncVersions(metadata, index)));
         }
     }
 
@@ -136,8 +158,7 @@ public final class IndexPlanner {
                 .toList();
     }
 
-    public void addAlias(String providedAlias, String indexName, AliasOptions options) {
-        String alias = IndexNames.resolveDateMath(providedAlias);
+    public void addAlias(String alias, String indexName, AliasOptions options) {
         IndexNames.validateName(alias, true);
         if (alias.equals(indexName) || getGroup(alias).isDataStream()) {
             throw createAliasNameConflict(alias);
@@ -149,6 +170,7 @@ public final class IndexPlanner {
         if (deletedIndexNames.contains(indexName)) {
             throw StoreException.ofIndexNotFound(indexName);
         }
+        addedAliases.add(alias);
         editedGroups.put(
                 alias,
                 getGroup(alias)
@@ -188,11 +210,7 @@ public final class IndexPlanner {
     }
 
     List<MetadataChange> buildTransaction() {
-        List<MetadataChange> transaction = new ArrayList<>();
-        if (!editedGroups.isEmpty() || !deletedIndexNames.isEmpty()) {
-            transaction.add(LOCKS.createChange(metadata, "index_groups", true));
-        }
-        transaction.addAll(changes);
+        List<MetadataChange> transaction = new ArrayList<>(changes);
         editedGroups.keySet().stream()
                 .flatMap(name -> listFencedIndices(name).stream())
                 .map(IndexMetadata::indexId)
@@ -213,6 +231,22 @@ public final class IndexPlanner {
                     metadata, name, group.members().isEmpty() ? null : group));
         });
         return transaction;
+    }
+
+    List<IndexMetadata> listDeletedIndices() {
+        return deletedIndexNames.stream().map(metadata::getIndex).toList();
+    }
+
+    /** Returns the names of the planned indices and their data streams, and of the aliases that get an index. */
+    Set<String> listNewNames() {
+        Set<String> names = new HashSet<>(addedAliases);
+        for (MetadataChange change : changes) {
+            if (change instanceof MetadataChange.CreateIndex create) {
+                names.add(create.name());
+                names.add(IndexNames.getResourceName(create.name()));
+            }
+        }
+        return names;
     }
 
     /** Returns the indices that must confirm the transaction, for each alias that it changes. */
@@ -257,7 +291,7 @@ public final class IndexPlanner {
         changes.add(new MetadataChange.CreateIndex(
                 name,
                 ReplicaExpansion.applyToNewIndex(defaults.withOverrides(definition), metadata)
-                        .withSetting(LifecyclePolicy.START_DATE.key(), getLatestClockMillis())
+                        .withSettings(createDateSettings(LifecyclePolicy.START_DATE))
                         .settings(),
                 Mapping.compose(definition.mappings()).toJson().toString()));
     }

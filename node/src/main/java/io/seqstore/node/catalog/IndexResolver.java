@@ -83,6 +83,13 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         return RestoreBlock.requireRestored(index != null ? index : metadata.getIndex(indexNames.getFirst()));
     }
 
+    /** Resolves date math and authorizes the result. Use only that result: a second resolution can give another name. */
+    public static String resolveAllowedName(Predicate<String> isAllowed, String providedName) {
+        String name = IndexNames.resolveDateMath(providedName);
+        checkAuthorization(isAllowed, name);
+        return name;
+    }
+
     /** Throws a 403 unless {@code isAllowed} accepts the index, or its data stream. */
     public static void checkAuthorization(Predicate<String> isAllowed, String indexName) {
         checkAuthorization(isAllowed, indexName, indexName);
@@ -90,7 +97,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
 
     /** The error names only {@code requestedName}, because the caller must not learn the index behind an alias or an id. */
     public static void checkAuthorization(Predicate<String> isAllowed, String indexName, String requestedName) {
-        if (!isAllowed.test(IndexNames.getResourceName(IndexNames.resolveDateMath(indexName)))) {
+        if (!isAllowed.test(IndexNames.getResourceName(indexName))) {
             throw new StoreException(
                     403, "security_exception", "action is unauthorized on index [" + requestedName + "]");
         }

@@ -19,9 +19,12 @@ import org.jspecify.annotations.Nullable;
  * The parts of an index lifecycle policy that have an effect here.
  *
  * @param deleteAge counts from the rollover, or from the creation of the index if the policy has no rollover
+ * @param problem why a policy that an earlier release stored is invalid, or null. Such a policy deletes nothing.
  */
 public record LifecyclePolicy(
-        @Nullable RolloverConditions rollover, @Nullable Duration deleteAge) {
+        @Nullable RolloverConditions rollover,
+        @Nullable Duration deleteAge,
+        @Nullable String problem) {
     public static final EntryType<JsonNode> ENTRIES = new EntryType<>("lifecycle_policy", JsonNode.class);
     public static final String POLICY_NAME_KEY = "index.lifecycle.name";
     public static final Setting<Long> ROLLOVER_DATE =
@@ -30,12 +33,18 @@ public record LifecyclePolicy(
     /** The latest of several clocks when the index was created. Its creation time comes from one clock, which may be behind. */
     public static final Setting<Long> START_DATE = new Setting<>("index.lifecycle.start_date", "-1", Long::parseLong);
 
+    /** Set while the start or rollover date comes from one clock alone. The age starts again once a second clock answers. */
+    public static final String UNCONFIRMED_DATE_KEY = "index.lifecycle.unconfirmed_date";
+
+    static final Setting<Boolean> SKIP = Setting.ofBoolean("index.lifecycle.skip", false);
+
     /** The policy of the built-in data stream template, until a client stores one of this name. */
     static final String BUILT_IN_NAME = "logs";
 
     private static final LifecyclePolicy BUILT_IN = new LifecyclePolicy(
             RolloverConditions.parse(
                     Json.MAPPER.createObjectNode().put("max_age", "30d").put("max_primary_shard_size", "50gb")),
+            null,
             null);
 
     /** Validates a policy and returns the JSON to store. */
@@ -64,14 +73,28 @@ public record LifecyclePolicy(
         String name = index.settings().getValues().getOrDefault(POLICY_NAME_KEY, "");
         JsonNode stored = ENTRIES.findValue(metadata, name);
         if (stored != null) {
-            return parse(stored.path("policy"));
+            return parseStored(stored.path("policy"));
         }
-        return name.equals(BUILT_IN_NAME) ? BUILT_IN : new LifecyclePolicy(null, null);
+        return name.equals(BUILT_IN_NAME) ? BUILT_IN : new LifecyclePolicy(null, null, null);
+    }
+
+    static LifecyclePolicy parseStored(JsonNode json) {
+        RolloverConditions rollover = null;
+        try {
+            if (json.at("/phases/hot/actions/rollover") instanceof ObjectNode conditions) {
+                rollover = RolloverConditions.parse(conditions);
+            }
+            return parse(json);
+        } catch (StoreException failure) {
+            return new LifecyclePolicy(rollover, null, failure.getReason());
+        }
     }
 
     boolean isExpired(IndexMetadata index, long nowMillis) {
         return deleteAge != null
                 && !awaitsRollover(index)
+                && !index.settings().get(SKIP)
+                && !index.settings().getValues().containsKey(UNCONFIRMED_DATE_KEY)
                 && nowMillis - getAgeOriginMillis(index) >= deleteAge.toMillis();
     }
 
@@ -98,8 +121,10 @@ public record LifecyclePolicy(
         for (String phaseName : List.of("hot", "warm", "cold", "delete")) {
             JsonFields phase = new JsonFields(phaseName, IndexDefinition.getObject(phases, phaseName));
             Duration minimumAge = phase.getParsed("min_age", Duration.ZERO, Quantities::parseDuration);
-            if (minimumAge.isNegative()) {
-                throw StoreException.ofIllegalArgument("[min_age] of phase [" + phaseName + "] must not be negative");
+            if (minimumAge.isNegative()
+                    || json.path("phases").path(phaseName).path("min_age").isNull()) {
+                throw StoreException.ofIllegalArgument(
+                        "[min_age] of phase [" + phaseName + "] must not be negative or null");
             }
             if (minimumAge.compareTo(phaseAge) >= 0) {
                 phaseAge = minimumAge;
@@ -114,6 +139,7 @@ public record LifecyclePolicy(
                     throw StoreException.ofIllegalArgument("[rollover] requires a max_* condition");
                 }
             } else if (phaseName.equals("delete") && actions.getNode("delete") != null) {
+                JsonFields.ofSupportedKeys("delete", actions.requireNode("delete"), "delete_searchable_snapshot");
                 deleteAge = phaseAge;
             }
             actions.ignoreKeys("set_priority", "forcemerge", "shrink", "allocate", "migrate", "unfollow");
@@ -121,6 +147,6 @@ public record LifecyclePolicy(
             phase.rejectUnreadKeys();
         }
         phases.rejectUnreadKeys();
-        return new LifecyclePolicy(rollover, deleteAge);
+        return new LifecyclePolicy(rollover, deleteAge, null);
     }
 }

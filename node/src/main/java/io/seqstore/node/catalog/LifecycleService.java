@@ -7,11 +7,14 @@ import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -29,7 +32,7 @@ public final class LifecycleService implements AutoCloseable {
     public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration("indices.lifecycle.poll_interval", "30s");
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LifecycleService.class);
-    private static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
+    static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
     private static final int CONCURRENT_STEP_COUNT = 16;
     private static final Duration SHARD_START_TIMEOUT = Duration.ofSeconds(30);
 
@@ -78,6 +81,7 @@ public final class LifecycleService implements AutoCloseable {
         try {
             if (index != null) {
                 expandReplicas(metadata, index);
+                confirmDate(index);
                 applyPolicy(metadata, index);
             }
         } catch (RuntimeException failure) {
@@ -97,7 +101,22 @@ public final class LifecycleService implements AutoCloseable {
         }
     }
 
+    private void confirmDate(IndexMetadata index) {
+        if (index.settings().getValues().containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
+            catalog.commitPlan(planner -> {
+                Map<String, String> date = planner.createDateSettings(LifecyclePolicy.START_DATE);
+                if (!date.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
+                    planner.addChange(new MetadataChange.UpdateSettings(
+                            index.indexId(), date, List.of(LifecyclePolicy.UNCONFIRMED_DATE_KEY)));
+                }
+            });
+        }
+    }
+
     private void applyPolicy(ClusterMetadata metadata, IndexMetadata index) {
+        if (index.settings().get(LifecyclePolicy.SKIP)) {
+            return;
+        }
         RolloverConditions conditions =
                 LifecyclePolicy.getPolicy(metadata, index).rollover();
         String groupName = findWrittenGroup(metadata, index);
@@ -116,10 +135,14 @@ public final class LifecycleService implements AutoCloseable {
                 LOGGER.info("rolled [{}] over to [{}]: {}", groupName, result.newIndexName(), result.conditions());
             }
         } else if (isDeletable(metadata, index, FaultPoints.getWallClockMillis())) {
-            long nowMillis = catalog.getMetadataAccess().sampleClocksMillis().getMin();
+            ClockSample clocks = catalog.getMetadataAccess().sampleClocks();
+            if (!clocks.isConfirmed()) {
+                throw StoreException.ofUnavailableShard(
+                        "no other node has answered with its clock, so the age of the index is unknown");
+            }
             ClusterMetadata committed = catalog.commitPlan(planner -> {
                 IndexMetadata current = planner.getMetadata().findIndex(index.indexId());
-                if (current != null && isDeletable(planner.getMetadata(), current, nowMillis)) {
+                if (current != null && isDeletable(planner.getMetadata(), current, clocks.earliestMillis())) {
                     planner.deleteIndex(current);
                 }
             });
@@ -130,9 +153,20 @@ public final class LifecycleService implements AutoCloseable {
     }
 
     private static boolean isDeletable(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
-        return findWrittenGroup(metadata, index) == null
-                && RestoreBlock.findSource(index) == null
-                && LifecyclePolicy.getPolicy(metadata, index).isExpired(index, nowMillis);
+        return RestoreBlock.findSource(index) == null
+                && LifecyclePolicy.getPolicy(metadata, index).isExpired(index, nowMillis)
+                && !isWriteIndex(metadata, index);
+    }
+
+    /** An alias that only happens to have one index left does not count, or its last index would never be deleted. */
+    static boolean isWriteIndex(ClusterMetadata metadata, IndexMetadata index) {
+        return findWrittenGroup(metadata, index) != null
+                || IndexGroup.ENTRIES.getValues(metadata).entrySet().stream().anyMatch(entry -> {
+                    IndexGroup.Member member = entry.getValue().findWriteMember();
+                    return member != null
+                            && member.indexName().equals(index.name())
+                            && (member.isWriteIndex() != null || RolloverService.isCreatedFor(index, entry.getKey()));
+                });
     }
 
     /** Returns the data stream or rollover alias whose write index is {@code index}. */

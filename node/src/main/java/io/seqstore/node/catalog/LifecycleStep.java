@@ -1,5 +1,6 @@
 package io.seqstore.node.catalog;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,17 @@ public record LifecycleStep(
         if (policyName.isEmpty()) {
             return null;
         }
+        try {
+            return computeStep(metadata, index, policyName, nowMillis);
+        } catch (StoreException invalidSetting) {
+            // Earlier releases stored lifecycle settings without validation.
+            return new LifecycleStep(
+                    policyName, index.creationTimeMillis(), "new", "init", "ERROR", invalidSetting.getReason());
+        }
+    }
+
+    private static LifecycleStep computeStep(
+            ClusterMetadata metadata, IndexMetadata index, String policyName, long nowMillis) {
         LifecyclePolicy policy = LifecyclePolicy.getPolicy(metadata, index);
         long originMillis = LifecyclePolicy.getAgeOriginMillis(index);
         boolean isWritten = LifecycleService.findWrittenGroup(metadata, index) != null;
@@ -30,6 +42,15 @@ public record LifecycleStep(
                 && !policyName.equals(LifecyclePolicy.BUILT_IN_NAME)) {
             return new LifecycleStep(
                     policyName, originMillis, "new", "init", "ERROR", "policy [" + policyName + "] does not exist");
+        }
+        if (policy.problem() != null) {
+            return new LifecycleStep(
+                    policyName,
+                    originMillis,
+                    "new",
+                    "init",
+                    "ERROR",
+                    "policy [" + policyName + "] is invalid and deletes nothing: " + policy.problem());
         }
         if (isWritten && policy.rollover() != null) {
             return new LifecycleStep(policyName, originMillis, "hot", "rollover", "check-rollover-ready", null);
@@ -46,7 +67,7 @@ public record LifecycleStep(
         if (!policy.isExpired(index, nowMillis)) {
             return new LifecycleStep(policyName, originMillis, "hot", "complete", "complete", null);
         }
-        return isWritten
+        return LifecycleService.isWriteIndex(metadata, index)
                 ? new LifecycleStep(
                         policyName,
                         originMillis,

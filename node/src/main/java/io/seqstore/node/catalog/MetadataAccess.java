@@ -2,7 +2,6 @@ package io.seqstore.node.catalog;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
-import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -20,7 +19,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -35,7 +33,6 @@ public final class MetadataAccess {
     private static final Duration QUORUM_CHECK_TIMEOUT = Duration.ofSeconds(3);
 
     private static final long REPORT_FETCH_TIMEOUT_MILLIS = 500;
-    private static final Duration CONFLICT_RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CONFIRMATION_RETRY_INTERVAL = Duration.ofMillis(200);
     private static final int SAMPLED_PEER_COUNT = 8;
 
@@ -124,27 +121,7 @@ public final class MetadataAccess {
 
     /** Commits the changes that {@code planner} derives from current metadata, planning again after a conflict. Blocks. */
     ClusterMetadata commitUnannouncedChanges(Function<ClusterMetadata, List<MetadataChange>> planner) {
-        long deadlineNanos = System.nanoTime() + CONFLICT_RETRY_TIMEOUT.toNanos();
-        while (true) {
-            ClusterMetadata current = fetchConfirmedMetadata().join();
-            List<MetadataChange> changes = planner.apply(current);
-            try {
-                return changes.isEmpty()
-                        ? current
-                        : controller.executeTransaction(changes).join();
-            } catch (CompletionException failure) {
-                // The planner reports an existing index itself, unless that outcome is acceptable to it.
-                String type = StoreException.from(failure).getType();
-                boolean isConflict =
-                        type.equals(MetadataChange.CONFLICT_TYPE) || type.equals(IndexPlanner.ALREADY_EXISTS_TYPE);
-                // The same metadata would give the same plan, and the same failure.
-                if (!isConflict
-                        || System.nanoTime() - deadlineNanos > 0
-                        || fetchConfirmedMetadata().join().getVersion() == current.getVersion()) {
-                    throw failure;
-                }
-            }
-        }
+        return new CatalogTransaction(controller, planner).commitChanges();
     }
 
     /** Blocks until {@code condition} holds for some metadata and returns that, or nothing after {@code timeout}. */
@@ -155,16 +132,14 @@ public final class MetadataAccess {
                 .join();
     }
 
-    /**
-     * Returns the wall clocks of some nodes. An age starts at the latest and ends at the earliest, so that one wrong clock
-     * expires no data. Blocks.
-     */
-    LongSummaryStatistics sampleClocksMillis() {
+    /** Blocks. */
+    ClockSample sampleClocks() {
         LongSummaryStatistics clocks = samplePeers(PEER_TIMEOUT).join().stream()
                 .mapToLong(PeerState::wallClockMillis)
                 .summaryStatistics();
         clocks.accept(FaultPoints.getWallClockMillis());
-        return clocks;
+        boolean isConfirmed = clocks.getCount() > 1 || listPeers(_ -> true).isEmpty();
+        return new ClockSample(clocks.getMin(), clocks.getMax(), isConfirmed, System.nanoTime());
     }
 
     /** Blocks until every write to {@code shardIds} follows the local metadata. Returns false after {@code timeout}. */

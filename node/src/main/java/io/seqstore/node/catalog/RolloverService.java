@@ -1,5 +1,6 @@
 package io.seqstore.node.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.seqstore.common.FaultPoints;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,11 +22,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces the write index of an alias or data stream in two transactions: the first creates the successor, and the second
  * switches to it once its shards accept writes. Ingest therefore never waits for shard allocation. A successor left by an
- * interrupted rollover is adopted by the next one.
+ * interrupted rollover is adopted by the next one that asks for the same index.
  */
 public final class RolloverService {
     /** Set on a successor to the id of the index that it replaces. */
     public static final String SOURCE_INDEX_ID_KEY = "index.lifecycle.rollover_source_id";
+
+    /** Set on a successor to {@code GROUP/NEW_INDEX_NAME/BODY_DIGEST} of the request that created it. It stays after the switch. */
+    public static final String REQUEST_KEY = "index.lifecycle.rollover_request";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RolloverService.class);
 
@@ -39,7 +44,16 @@ public final class RolloverService {
             RolloverConditions conditions,
             boolean isDryRun,
             boolean acceptsDataLoss,
-            Duration timeout) {}
+            Duration timeout) {
+        private String formatTargetKey() {
+            return groupName + "/" + requireNonNullElse(newIndexName, "") + "/";
+        }
+
+        private String formatRequestKey() {
+            return formatTargetKey()
+                    + UUID.nameUUIDFromBytes(definition.toString().getBytes(UTF_8));
+        }
+    }
 
     /** The outcome of a request. */
     public record Result(
@@ -73,11 +87,12 @@ public final class RolloverService {
             throw StoreException.ofIllegalArgument(
                     "rollover target [" + request.groupName + "] is not an alias or data stream");
         }
+        // This plan is never committed, so its dates do not matter.
         String plannedName = planSuccessor(
-                new IndexPlanner(metadata, IndexDefinition.EMPTY, FaultPoints::getWallClockMillis), request, source);
-        IndexResolver.checkAuthorization(
-                isAllowed, plannedName, requireNonNullElse(request.newIndexName, request.groupName));
-        request.definition.aliases().keySet().forEach(alias -> IndexResolver.checkAuthorization(isAllowed, alias));
+                new IndexPlanner(metadata, IndexDefinition.EMPTY, () -> new ClockSample(0, 0, true, System.nanoTime())),
+                request,
+                source,
+                isAllowed);
         RolloverConditions.Evaluation evaluation = request.conditions.evaluateIndex(
                 FaultPoints.getWallClockMillis() - source.creationTimeMillis(),
                 admin.getCopyStatistics(List.of(source)).join());
@@ -85,33 +100,70 @@ public final class RolloverService {
             return new Result(source.name(), plannedName, false, evaluation.results());
         }
         String successorName = findSuccessor(
-                        catalog.commitPlan(planner -> planSuccessor(planner, request, source)), source)
+                        catalog.commitPlan(planner -> planSuccessor(planner, request, source, isAllowed)),
+                        request,
+                        source)
                 .orElseThrow(WriteIndexChangedException::new);
         if (!catalog.waitForActiveShards(successorName, 1, request.timeout)) {
             throw StoreException.ofUnavailableShard(
                     "the shards of index [" + successorName + "] did not start within timeout="
                             + request.timeout.toMillis() + "ms; [" + source.name() + "] is still the write index");
         }
-        catalog.commitPlan(
-                planner -> planSwitch(planner, request.groupName, source, successorName), request.acceptsDataLoss);
+        catalog.commitPlan(planner -> planSwitch(planner, request, source, successorName), request.acceptsDataLoss);
         return new Result(source.name(), successorName, true, evaluation.results());
     }
 
-    private static Optional<String> findSuccessor(ClusterMetadata metadata, IndexMetadata source) {
-        String sourceId = Long.toString(source.indexId());
-        return metadata.getIndices().stream()
-                .filter(index -> sourceId.equals(index.settings().getValues().get(SOURCE_INDEX_ID_KEY)))
-                .map(IndexMetadata::name)
-                .findAny();
+    /** Returns whether a rollover of {@code groupName} has created {@code index}. */
+    static boolean isCreatedFor(IndexMetadata index, String groupName) {
+        return index.settings().getValues().getOrDefault(REQUEST_KEY, "").startsWith(groupName + "/");
     }
 
-    private static String planSuccessor(IndexPlanner planner, Request request, IndexMetadata source) {
+    private static Optional<String> findSuccessor(ClusterMetadata metadata, Request request, IndexMetadata source) {
+        return metadata.getIndices().stream()
+                .filter(index -> isAdoptable(index, request, source))
+                .map(IndexMetadata::name)
+                .findFirst();
+    }
+
+    /** Returns whether {@code index} awaits its switch, and has the group, the name and any body that {@code request} asks for. */
+    private static boolean isAdoptable(IndexMetadata index, Request request, IndexMetadata source) {
+        String sourceId = index.settings().getValues().get(SOURCE_INDEX_ID_KEY);
+        if (sourceId == null) {
+            return false;
+        }
+        boolean hasSameSource = sourceId.equals(Long.toString(source.indexId()));
+        String requestKey = index.settings().getValues().get(REQUEST_KEY);
+        if (requestKey == null) {
+            // Release 0.2.0 recorded no request, so only the name tells.
+            return hasSameSource
+                    && (IndexNames.getResourceName(index.name()).equals(request.groupName)
+                            || index.name().equals(IndexNames.resolveDateMath(getProvidedName(request, source))));
+        }
+        return (hasSameSource || request.newIndexName != null)
+                && (request.definition.isEmpty()
+                        ? requestKey.startsWith(request.formatTargetKey())
+                        : requestKey.equals(request.formatRequestKey()));
+    }
+
+    private static String getProvidedName(Request request, IndexMetadata source) {
+        return request.newIndexName != null
+                ? request.newIndexName
+                : IndexNames.incrementGeneration(
+                        source.settings().getValues().getOrDefault(IndexPlanner.PROVIDED_NAME_KEY, source.name()));
+    }
+
+    private static String planSuccessor(
+            IndexPlanner planner, Request request, IndexMetadata source, Predicate<String> isAllowed) {
         requireWriteIndex(planner, request.groupName, source);
-        Optional<String> existing = findSuccessor(planner.getMetadata(), source);
+        Optional<String> existing = findSuccessor(planner.getMetadata(), request, source);
         if (existing.isPresent()) {
+            IndexResolver.checkAuthorization(
+                    isAllowed, existing.get(), requireNonNullElse(request.newIndexName, request.groupName));
             return existing.get();
         }
-        IndexDefinition definition = request.definition.withSetting(SOURCE_INDEX_ID_KEY, source.indexId());
+        IndexDefinition definition = request.definition
+                .withSetting(SOURCE_INDEX_ID_KEY, source.indexId())
+                .withSetting(REQUEST_KEY, request.formatRequestKey());
         if (IndexGroup.isDataStream(planner.getMetadata(), request.groupName)) {
             if (request.newIndexName != null) {
                 throw StoreException.ofIllegalArgument(
@@ -119,16 +171,24 @@ public final class RolloverService {
             }
             return planner.createBackingIndex(request.groupName, definition);
         }
-        String name = request.newIndexName != null
-                ? request.newIndexName
-                : IndexNames.incrementGeneration(
-                        source.settings().getValues().getOrDefault(IndexPlanner.PROVIDED_NAME_KEY, source.name()));
-        String successorName = planner.createIndex(name, definition);
+        String name = getProvidedName(request, source);
+        while (request.newIndexName == null
+                && isPendingSuccessor(
+                        planner.getMetadata().findIndex(IndexNames.resolveDateMath(name)), request.groupName)) {
+            name = IndexNames.incrementGeneration(name);
+        }
+        String successorName = planner.createIndex(name, definition, isAllowed);
         if (planner.getGroup(request.groupName).findMember(successorName) != null) {
             throw StoreException.ofIllegalArgument("rollover alias [" + request.groupName
                     + "] must not be among the [aliases] of the new index or its template");
         }
         return successorName;
+    }
+
+    private static boolean isPendingSuccessor(@Nullable IndexMetadata index, String groupName) {
+        return index != null
+                && isCreatedFor(index, groupName)
+                && index.settings().getValues().containsKey(SOURCE_INDEX_ID_KEY);
     }
 
     private static IndexGroup requireWriteIndex(IndexPlanner planner, String groupName, IndexMetadata source) {
@@ -139,18 +199,21 @@ public final class RolloverService {
         return group;
     }
 
-    private static void planSwitch(IndexPlanner planner, String groupName, IndexMetadata source, String successorName) {
-
+    private static void planSwitch(IndexPlanner planner, Request request, IndexMetadata source, String successorName) {
+        String groupName = request.groupName;
         IndexGroup group = requireWriteIndex(planner, groupName, source);
+        IndexMetadata successor = planner.getMetadata().findIndex(successorName);
+        if (successor == null || !isAdoptable(successor, request, source)) {
+            throw new WriteIndexChangedException();
+        }
         if (group.isDataStream()) {
             planner.appendBackingIndex(groupName, successorName);
         } else {
             planner.rollOverAlias(groupName, successorName);
         }
-        long successorId = planner.getMetadata().getIndex(successorName).indexId();
-        planner.addChange(new MetadataChange.UpdateSettings(successorId, Map.of(), List.of(SOURCE_INDEX_ID_KEY)));
-        Map<String, String> rolloverDate =
-                Map.of(LifecyclePolicy.ROLLOVER_DATE.key(), Long.toString(planner.getLatestClockMillis()));
+        planner.addChange(
+                new MetadataChange.UpdateSettings(successor.indexId(), Map.of(), List.of(SOURCE_INDEX_ID_KEY)));
+        Map<String, String> rolloverDate = planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE);
         planner.addChange(new MetadataChange.UpdateSettings(source.indexId(), rolloverDate, List.of()));
     }
 }

@@ -2,8 +2,12 @@ package io.seqstore.node.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.settings.Setting;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Refuses the Elasticsearch settings on which a user would rely for durability or placement, but which have no effect here. Only
@@ -18,10 +22,31 @@ public final class UnsupportedSettings {
             "index.write.wait_for_active_shards", "1",
             "index.lifecycle.indexing_complete", "false");
 
+    /** A misspelled key could be the one that was meant to keep the index. */
+    private static final Pattern UNKNOWN_LIFECYCLE_KEY =
+            Pattern.compile("index\\.lifecycle\\.(?!(name|rollover_alias|skip|rollover_date|start_date"
+                    + "|indexing_complete|(parse_)?origination_date|prefer_ilm|step\\.wait_time_threshold)$).*");
+
+    private static final List<Setting<?>> VALIDATED_SETTINGS = Stream.<Setting<?>>concat(
+                    Stream.of(LifecyclePolicy.SKIP, LifecyclePolicy.ROLLOVER_DATE, LifecyclePolicy.START_DATE),
+                    // IndexSettings reads a stored 1M as one minute.
+                    Stream.of(
+                                    IndexSettings.RETENTION_PERIOD,
+                                    IndexSettings.DELAYED_TIMEOUT,
+                                    IndexSettings.GC_DELETES,
+                                    IndexSettings.REFRESH_INTERVAL)
+                            .map(setting -> Setting.ofDuration(setting.key(), setting.defaultValue())))
+            .toList();
+
     private UnsupportedSettings() {}
 
     public static void rejectIndexSettings(Map<String, String> settings) {
+        VALIDATED_SETTINGS.forEach(
+                setting -> setting.parseValue(settings.getOrDefault(setting.key(), setting.defaultValue())));
         settings.forEach((key, value) -> {
+            if (UNKNOWN_LIFECYCLE_KEY.matcher(key).matches()) {
+                throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
+            }
             String supportedValue =
                     ALLOCATION_FILTER.matcher(key).matches() ? "" : SUPPORTED_VALUES.getOrDefault(key, value);
             if (!value.equalsIgnoreCase(supportedValue)) {

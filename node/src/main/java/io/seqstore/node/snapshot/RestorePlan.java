@@ -116,13 +116,16 @@ public record RestorePlan(
         settings.put(IndexSettings.RESTORE_SOURCE_KEY, getSource(index));
         // The index id in this setting can belong to an unrelated index of this cluster.
         settings.remove(RolloverService.SOURCE_INDEX_ID_KEY);
+        settings.putAll(planner.createDateSettings(LifecyclePolicy.START_DATE));
         if (IndexGroup.isDataStream(planner.getMetadata(), IndexNames.getResourceName(targetName))) {
             // The stream has another write index, and a policy deletes only an index that has rolled over.
-            settings.putIfAbsent(LifecyclePolicy.ROLLOVER_DATE.key(), Long.toString(planner.getLatestClockMillis()));
+            planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE).forEach(settings::putIfAbsent);
         }
         if (!targetName.equals(index.name())) {
             IndexNames.validateName(targetName, false);
             settings.remove(IndexSettings.HIDDEN.key());
+            // A rollover would derive the next name from the original one.
+            settings.remove(IndexPlanner.PROVIDED_NAME_KEY);
         }
         planner.addChange(
                 new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), targetName, MetadataEntry.ABSENT));

@@ -16,6 +16,18 @@ class LifecyclePolicyTest {
         assertThatThrownBy(() -> parsePolicy("'min_age':'7d',")).hasMessageContaining("[min_age] of phase [delete]");
     }
 
+    @Test
+    void rollsOverButDeletesNothingByAnInvalidStoredPolicy() throws IOException {
+        String json =
+                "{'phases':{'hot':{'actions':{'rollover':{'max_docs':1}}},'delete':{'min_age':'1M','actions':{'delete':{}}}}}";
+
+        LifecyclePolicy policy = LifecyclePolicy.parseStored(Json.MAPPER.readTree(json.replace('\'', '"')));
+
+        assertThat(policy.deleteAge()).isNull();
+        assertThat(policy.rollover()).isNotNull();
+        assertThat(policy.problem()).contains("1M");
+    }
+
     private static LifecyclePolicy parsePolicy(String deleteAgeJson) throws IOException {
         String json = "{'phases':{'warm':{'min_age':'30d'},'delete':{" + deleteAgeJson + "'actions':{'delete':{}}}}}";
         return LifecyclePolicy.parse(Json.MAPPER.readTree(json.replace('\'', '"')));

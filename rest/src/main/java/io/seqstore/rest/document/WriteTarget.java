@@ -11,6 +11,7 @@ import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.CommitGuard;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexResolver;
@@ -50,7 +51,7 @@ final class WriteTarget {
     CompletableFuture<?> resolveIndex(Catalog catalog, ClusterMetadata localMetadata, Authorizer authorizer) {
         Predicate<String> isAllowed = indexName -> authorizer.isAllowed(Privilege.CREATE_DOC, indexName);
         return CompletableFuture.completedFuture(localMetadata)
-                .thenCompose(local -> fetchMetadata(catalog, local, isAllowed))
+                .thenCompose(local -> fetchMetadata(catalog, local, isAllowed, authorizer))
                 .thenCompose(metadata -> catalog.confirmAliasMove(metadata, name.text))
                 .thenAccept(metadata -> {
                     bindIndex(metadata, isAllowed);
@@ -65,9 +66,9 @@ final class WriteTarget {
     }
 
     private CompletableFuture<ClusterMetadata> fetchMetadata(
-            Catalog catalog, ClusterMetadata local, Predicate<String> isAllowed) {
+            Catalog catalog, ClusterMetadata local, Predicate<String> isAllowed, CommitGuard guard) {
         if (!IndexNames.isInUse(local, name.text)) {
-            return createTarget(catalog, isAllowed);
+            return createTarget(catalog, isAllowed, guard);
         }
         // Stale metadata hides no document: a primary refuses an alias that has moved, and a data stream keeps its
         // members.
@@ -77,20 +78,21 @@ final class WriteTarget {
                 : catalog.getMetadataAccess().fetchConfirmedMetadata();
     }
 
-    private CompletableFuture<ClusterMetadata> createTarget(Catalog catalog, Predicate<String> isAllowed) {
+    private CompletableFuture<ClusterMetadata> createTarget(
+            Catalog catalog, Predicate<String> isAllowed, CommitGuard guard) {
         IndexResolver.checkAuthorization(isAllowed, name.text);
         if (name.requireAlias || !isCreationAllowed) {
             return catalog.getMetadataAccess().fetchConfirmedMetadata();
         }
         if (!name.requireDataStream) {
-            return catalog.createWriteTarget(name.text);
+            return catalog.createWriteTarget(name.text, guard);
         }
         return catalog.getMetadataAccess()
                 .fetchConfirmedMetadata()
                 .thenCompose(metadata ->
                         Templates.matchTemplates(metadata, name.text).target() == Templates.Target.INDEX
                                 ? CompletableFuture.completedFuture(metadata)
-                                : catalog.createWriteTarget(name.text));
+                                : catalog.createWriteTarget(name.text, guard));
     }
 
     /** Blocks until every shard has {@code minimumCopies} started copies, or records a failure after {@code timeout}. */

@@ -76,9 +76,7 @@ final class HttpExchange {
                 request.getBody().setBudget(resources.budget());
             }
             request.getBody().checkLength(contentLengthBytes);
-            return services.filter()
-                    .authenticate(request, matched.privilege())
-                    .thenAccept(authorizer -> request.setAuthorization(matched.privilege(), authorizer));
+            return authorizeRequest(matched);
         } catch (IllegalArgumentException failure) {
             return CompletableFuture.failedFuture(
                     StoreException.ofIllegalArgument("invalid request: " + failure.getMessage()));
@@ -87,14 +85,23 @@ final class HttpExchange {
         }
     }
 
+    private CompletableFuture<?> authorizeRequest(Route matched) {
+        return services.filter()
+                .authenticate(request, matched.privilege())
+                .thenAccept(authorizer -> request.setAuthorization(matched.privilege(), authorizer));
+    }
+
     /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
     CompletableFuture<RestResponse> executeRequest() {
         services.statistics().activeRequests.increment();
+        // The credential can have been revoked, or have expired, since the headers arrived.
+        CompletableFuture<?> authorization =
+                CompletableFuture.completedFuture(Objects.requireNonNull(route)).thenCompose(this::authorizeRequest);
         String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING);
         CompletableFuture<RestResponse> response = encoding == null || !request.hasBody()
-                ? invokeHandler()
-                : CompletableFuture.completedFuture(encoding)
-                        .thenComposeAsync(this::decodeAndInvokeHandler, resources.workers());
+                ? authorization.thenComposeAsync(
+                        _ -> invokeHandler(), authorization.isDone() ? Runnable::run : request.getEventLoop())
+                : authorization.thenComposeAsync(_ -> decodeAndInvokeHandler(encoding), resources.workers());
         return response.thenCompose(this::formatResponse).handle((result, failure) -> {
             services.statistics().activeRequests.decrement();
             return failure == null ? result : RestResponse.ofError(failure);

@@ -1,6 +1,7 @@
 package io.seqstore.rest.http;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.node.catalog.CommitGuard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -77,7 +78,8 @@ public final class Router {
                 CompletableFuture<RestResponse> response = new CompletableFuture<>();
                 Thread.startVirtualThread(() -> {
                     try {
-                        response.complete(handler.handleRequest(request));
+                        response.complete(ScopedValue.where(CommitGuard.CURRENT, request.getAuthorizer())
+                                .call(() -> handler.handleRequest(request)));
                     } catch (Throwable failure) {
                         response.completeExceptionally(failure);
                     }

@@ -124,8 +124,8 @@ public record AliasEndpoints(Catalog catalog) {
         List<String> aliases = requireNames(fields, "alias", "aliases");
         if (type.equals("add")) {
             AliasOptions options = AliasOptions.readFrom(fields);
-            for (String alias : aliases) {
-                IndexResolver.checkAuthorization(request::isIndexAllowed, alias);
+            for (String providedAlias : aliases) {
+                String alias = IndexResolver.resolveAllowedName(request::isIndexAllowed, providedAlias);
                 indices.forEach(index -> planner.addAlias(alias, index.name(), options));
             }
             return true;

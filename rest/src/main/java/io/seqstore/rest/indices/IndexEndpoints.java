@@ -14,8 +14,8 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
-import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.replication.primary.AliasFence;
@@ -99,18 +99,14 @@ public final class IndexEndpoints {
 
     private RestResponse createIndex(RestRequest request) {
         String providedName = request.getRequiredParameter("index");
-        IndexResolver.checkAuthorization(request::isIndexAllowed, providedName);
         IndexDefinition definition = IndexDefinition.parse("create index", request.parseJsonBody());
-        definition
-                .aliases()
-                .keySet()
-                .forEach(alias -> IndexResolver.checkAuthorization(request::isIndexAllowed, alias));
         UnsupportedSettings.rejectIndexSettings(definition.settings());
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
         // Date math can give another name each time that it is resolved.
         AtomicReference<String> createdName = new AtomicReference<>();
-        catalog.commitPlan(planner -> createdName.set(planner.createIndex(providedName, definition)));
+        catalog.commitPlan(
+                planner -> createdName.set(planner.createIndex(providedName, definition, request::isIndexAllowed)));
         String name = requireNonNull(createdName.get());
         boolean isActive = minimumCopies == 0 || catalog.waitForActiveShards(name, minimumCopies, timeout);
         return RestResponse.ofJson(Json.MAPPER
@@ -178,6 +174,8 @@ public final class IndexEndpoints {
                 IndexSettings.NUMBER_OF_REPLICAS.key(),
                 Integer.toString(index.settings().getReplicaCount()));
         values.remove(LifecyclePolicy.START_DATE.key());
+        values.remove(LifecyclePolicy.UNCONFIRMED_DATE_KEY);
+        values.remove(RolloverService.REQUEST_KEY);
         values.remove(AliasFence.EPOCH.key());
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));
         values.put("index.provided_name", index.name());

@@ -1,21 +1,18 @@
 package io.seqstore.rest.security;
 
+import static io.seqstore.rest.security.Caller.createUnauthorizedError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.rest.http.RestRequest;
-import java.time.Instant;
 import java.util.Base64;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -94,7 +91,8 @@ final class Authenticator implements RequestFilter {
             if (!Secrets.matchesSecret(password, adminHash)) {
                 throw rejection.get();
             }
-            return CompletableFuture.completedFuture(new Caller(name, Map.of(Role.SUPERUSER_NAME, Role.SUPERUSER)));
+            return CompletableFuture.completedFuture(
+                    new Caller(name, Map.of(Role.SUPERUSER_NAME, Role.SUPERUSER), null, null));
         }
         ClusterMetadata metadata = getMetadata();
         SecurityEntries.User user = SecurityEntries.USERS.findValue(metadata, name);
@@ -108,12 +106,7 @@ final class Authenticator implements RequestFilter {
                     if (user == null || !matches) {
                         throw rejection.get();
                     }
-                    Map<String, Role> roles = new LinkedHashMap<>();
-                    for (String roleName : user.roles()) {
-                        Optional.ofNullable(SecurityEntries.findRole(metadata, roleName))
-                                .ifPresent(role -> roles.put(roleName, role));
-                    }
-                    return new Caller(name, roles);
+                    return Caller.ofUser(metadata, name, user);
                 });
     }
 
@@ -122,11 +115,7 @@ final class Authenticator implements RequestFilter {
         if (key == null || !Secrets.matchesSecret(secret, key.secretHash())) {
             throw createUnauthorizedError("unable to authenticate API key [" + id + "]");
         }
-        if (key.expirationMillis() != null && key.expirationMillis() <= FaultPoints.getWallClockMillis()) {
-            throw createUnauthorizedError(
-                    "API key [" + id + "] expired at " + Instant.ofEpochMilli(key.expirationMillis()));
-        }
-        return new Caller(key.name(), key.roles());
+        return Caller.ofApiKey(id, key);
     }
 
     /** Clients retry a 503, whereas some discard their data after a 401. */
@@ -139,9 +128,5 @@ final class Authenticator implements RequestFilter {
                     "credentials cannot be checked before the node has joined its cluster");
         }
         return metadata;
-    }
-
-    private static StoreException createUnauthorizedError(String reason) {
-        return new StoreException(401, Caller.ERROR_TYPE, reason);
     }
 }

@@ -1,15 +1,52 @@
 package io.seqstore.rest.security;
 
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** An authenticated user or API key, with its roles by name. */
-record Caller(String name, Map<String, Role> roles) implements Authorizer {
-    static final Caller ANONYMOUS = new Caller("_anonymous", Map.of());
+/**
+ * An authenticated user or API key, with its roles by name.
+ *
+ * @param secretHash the stored hash that the credential matched, or null for a built-in caller
+ * @param apiKeyId null for a user
+ */
+record Caller(
+        String name,
+        Map<String, Role> roles,
+        @Nullable String secretHash,
+        @Nullable String apiKeyId) implements Authorizer {
+    static final Caller ANONYMOUS = new Caller("_anonymous", Map.of(), null, null);
     static final String ERROR_TYPE = "security_exception";
+
+    static Caller ofUser(ClusterMetadata metadata, String name, SecurityEntries.User user) {
+        Map<String, Role> roles = new LinkedHashMap<>();
+        for (String roleName : user.roles()) {
+            Optional.ofNullable(SecurityEntries.findRole(metadata, roleName))
+                    .ifPresent(role -> roles.put(roleName, role));
+        }
+        return new Caller(name, roles, user.passwordHash(), null);
+    }
+
+    /** Throws a status 401 error if {@code key} has expired. */
+    static Caller ofApiKey(String id, SecurityEntries.ApiKey key) {
+        if (key.expirationMillis() != null && key.expirationMillis() <= FaultPoints.getWallClockMillis()) {
+            throw createUnauthorizedError(
+                    "API key [" + id + "] expired at " + Instant.ofEpochMilli(key.expirationMillis()));
+        }
+        return new Caller(key.name(), key.roles(), key.secretHash(), id);
+    }
+
+    static StoreException createUnauthorizedError(String reason) {
+        return new StoreException(401, ERROR_TYPE, reason);
+    }
 
     static StoreException createForbiddenError(String reason) {
         return new StoreException(403, ERROR_TYPE, reason);
@@ -18,6 +55,24 @@ record Caller(String name, Map<String, Role> roles) implements Authorizer {
     @Override
     public boolean isAllowed(Privilege privilege, String indexName) {
         return roles.values().stream().anyMatch(role -> role.grantsPrivilege(privilege, indexName));
+    }
+
+    @Override
+    public void requireValid(ClusterMetadata metadata) {
+        if (secretHash == null) {
+            return;
+        }
+        Optional<Caller> current = apiKeyId == null
+                ? Optional.ofNullable(SecurityEntries.USERS.findValue(metadata, name))
+                        .map(user -> ofUser(metadata, name, user))
+                : Optional.ofNullable(SecurityEntries.API_KEYS.findValue(metadata, apiKeyId))
+                        .map(key -> ofApiKey(apiKeyId, key));
+        if (!equals(
+                current.orElseThrow(() -> createUnauthorizedError("the credential of [" + name + "] was deleted")))) {
+            // The request may still be allowed, and some clients discard their data after a 401 or 403.
+            throw new StoreException(
+                    503, ERROR_TYPE, "the password or roles of [" + name + "] changed during the request; retry");
+        }
     }
 
     /** Returns this caller if it may use routes of {@code privilege}. Their handlers authorize each index. */

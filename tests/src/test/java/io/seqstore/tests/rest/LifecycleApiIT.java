@@ -60,4 +60,59 @@ class LifecycleApiIT extends SharedCluster {
                         reason -> assertThat(reason).contains("rollover_alias"),
                         reason -> assertThat(reason).contains("[dayly] does not exist"));
     }
+
+    @Test
+    void refusesLifecycleInputThatItDoesNotUnderstand() {
+        String policy = "PUT /_ilm/policy/unclear {'policy':{'phases':{'delete':%s}}}";
+        first.checkError(policy.formatted("{'min_age':'1M','actions':{'delete':{}}}"), 400, "1M");
+        first.checkError(policy.formatted("{'actions':{'delete':{'min_age':'30d'}}}"), 400, "min_age");
+        first.checkError(policy.formatted("{'min_age':null,'actions':{'delete':{}}}"), 400, "min_age");
+        first.checkError(policy.formatted("{'actions':{'delete':false}}"), 400, "must be an object");
+        first.sendRequest(policy.formatted("{'actions':{'delete':{'delete_searchable_snapshot':true}}}"));
+        first.checkError("PUT /unclear {'settings':{'history.retention_period':'1M'}}", 400, "1M");
+        first.checkError("PUT /unclear {'settings':{'lifecycle.min_age':'30d'}}", 400, "lifecycle.min_age");
+        first.checkError("PUT /unclear {'settings':{'lifecycle.rollover_date':'x'}}", 400, "rollover_date");
+    }
+
+    @Test
+    void keepsSkippedIndicesAndWriteIndices() {
+        first.sendRequest("PUT /kept-skipped {'settings':{'lifecycle.skip':true}}");
+        first.sendRequest("PUT /kept-explicit {'aliases':{'explicit':{'is_write_index':true}}}");
+        first.sendRequest("PUT /replaced {'aliases':{'implicit':{}}}");
+        first.sendRequest("POST /implicit/_rollover/kept-implicit");
+        first.sendRequest("PUT /_ilm/policy/at-once {'policy':{'phases':{'delete':{'actions':{'delete':{}}}}}}");
+        first.sendRequest("PUT /kept-*,replaced/_settings {'lifecycle.name':'at-once'}");
+        Polling.waitUntil(
+                "a poll has run", () -> first.client().get("/replaced").status() == 404);
+        first.sendRequest("PUT /expiring {'settings':{'lifecycle.name':'at-once'},'aliases':{'readers':{}}}");
+        Polling.waitUntil(
+                "another poll has run", () -> first.client().get("/expiring").status() == 404);
+
+        first.checkText("GET /_cat/indices/kept-*?h=index&s=index", "kept-explicit\nkept-implicit\nkept-skipped\n");
+    }
+
+    @Test
+    void givesBuiltInPolicyOnlyToDataStreams() {
+        first.sendRequest("PUT /logs-audit-archive");
+
+        first.checkResponse(
+                "GET /logs-audit-archive/_ilm/explain", 200, "{'indices':{'logs-audit-archive':{'managed':false}}}");
+    }
+
+    @Test
+    void adoptsOnlyTheSuccessorOfAnEqualRollover() {
+        first.sendRequest(
+                "PUT /tenants-1 {'aliases':{'tenant-a':{'is_write_index':true},'tenant-b':{'is_write_index':true}}}");
+        String unassignable = "?timeout=10ms {'settings':{'number_of_replicas':4,'min_in_sync_copies':5}}";
+        first.checkError("POST /tenant-a/_rollover" + unassignable, 503, "tenants-000002");
+        first.checkError("POST /tenant-a/_rollover" + unassignable, 503, "tenants-000002");
+        first.sendRequest("PUT /tenants-000002/_settings {'number_of_replicas':1,'min_in_sync_copies':1}");
+
+        first.checkResponse("POST /tenant-b/_rollover/tenant-b-2", 200, "{'new_index':'tenant-b-2'}");
+        first.checkResponse("POST /tenant-a/_rollover?dry_run", 200, "{'new_index':'tenants-000002'}");
+        first.checkResponse("POST /tenant-a/_rollover/named?dry_run", 200, "{'new_index':'named'}");
+        first.checkResponse(
+                "POST /tenant-a/_rollover {'settings':{'number_of_shards':2}}", 200, "{'new_index':'tenants-000003'}");
+        first.checkText("GET /_cat/indices/tenants-000003?h=pri", "2\n");
+    }
 }

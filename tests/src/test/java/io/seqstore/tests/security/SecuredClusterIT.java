@@ -18,8 +18,11 @@ import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +47,8 @@ import org.junit.jupiter.api.io.TempDir;
 class SecuredClusterIT {
     private static final String DOCUMENT = "{\"message\": \"text\"}";
 
+    private static final String SUPERUSER = "{\"password\": \"password\", \"roles\": [\"superuser\"]}";
+
     private static TestCluster cluster;
     private static Path securityDirectory;
     private static HttpClient httpClient;
@@ -57,6 +62,7 @@ class SecuredClusterIT {
         assertThat(runSecurityInit(securityDirectory, "node-3=127.0.0.1")).isZero();
         cluster = TestCluster.builder(3)
                 .withSetting("security.directory", securityDirectory + "/{node}")
+                .withSetting("indices.lifecycle.poll_interval", "230ms")
                 .withSetting("path.repo", directory.resolve("backups").toString())
                 .create();
         cluster.startNodes("node-1", "node-2", "node-3");
@@ -220,6 +226,64 @@ class SecuredClusterIT {
                 List.of("/_alias", "/_alias/logs-alias", "/_resolve/index/*", "/_cluster/health?level=shards")) {
             assertThat(tenant.get(path).text()).as(path).doesNotContain("private");
         }
+    }
+
+    @Test
+    void rollsOverOnlyToNamesThatTheCreatorMayUse() {
+        admin.put(
+                        "/_ilm/policy/each",
+                        "{\"policy\":{\"phases\":{\"hot\":{\"actions\":{\"rollover\":{\"max_docs\":1}}}}}}")
+                .requireSuccess();
+        JsonClient tenant = createIndexKey("tenant-1-*", "all");
+        // The placeholder is the tenth of the second, so each rollover would most likely name another tenant.
+        String path = "/" + URLEncoder.encode("<tenant-{now{S}}-rolled-000001>", UTF_8);
+        Map<String, String> settings = Map.of("lifecycle.name", "each", "lifecycle.rollover_alias", "tenant-1-writes");
+        admin.put("/_template/rolled", Map.of("index_patterns", "*-rolled-*", "settings", settings))
+                .requireSuccess();
+        String body = "{\"aliases\": {\"tenant-1-writes\": {\"is_write_index\": true}}}";
+        Polling.waitUntil("the name resolves to the tenant's", () -> {
+            Polling.sleepMillis(Math.floorMod(100 - System.currentTimeMillis(), 1000));
+            return tenant.put(path, body).isSuccessful();
+        });
+
+        Polling.waitUntil("the policy has rolled over twice", () -> {
+            admin.post("/tenant-1-writes/_doc", DOCUMENT).requireSuccess();
+            return admin.get("/*-rolled-*/_alias").requireSuccess().size() > 2;
+        });
+
+        assertThat(admin.get("/*-rolled-*/_alias").requireSuccess().fieldNames())
+                .toIterable()
+                .allMatch(name -> name.startsWith("tenant-1-"));
+    }
+
+    @Test
+    void refusesBodyThatFollowsTheRevocation() throws IOException {
+        try (Socket socket = openUserUpdate("node-1", "late")) {
+            admin.delete("/_security/user/late").requireSuccess();
+
+            socket.getOutputStream().write(SUPERUSER.getBytes(UTF_8));
+
+            assertThat(readResponseHead(socket)).startsWith("HTTP/1.1 401");
+        }
+    }
+
+    @Test
+    void commitsNothingForUserThatWasDeletedDuringAPause() throws Exception {
+        try (Socket socket = openUserUpdate("node-3", "paused")) {
+            cluster.pauseNode("node-3");
+            try {
+                Polling.waitUntil(
+                        "the user is deleted",
+                        () -> admin.delete("/_security/user/paused").getJson().has("found"));
+                socket.getOutputStream().write(SUPERUSER.getBytes(UTF_8));
+            } finally {
+                cluster.resumeNode("node-3");
+            }
+
+            assertThat(readResponseHead(socket)).containsPattern("^HTTP/1.1 (401|503)");
+        }
+        waitForGreen();
+        assertThat(admin.get("/_security/user/paused").status()).isEqualTo(404);
     }
 
     @Test
@@ -390,6 +454,36 @@ class SecuredClusterIT {
                         .path("consistent")
                         .asBoolean())
                 .isTrue();
+    }
+
+    /** Creates a superuser, and returns a connection on which its update of itself is authenticated and lacks only the body. */
+    private static Socket openUserUpdate(String nodeName, String userName) throws IOException {
+        admin.put("/_security/user/" + userName, SUPERUSER).requireSuccess();
+        Socket socket = httpClient
+                .sslContext()
+                .getSocketFactory()
+                .createSocket("127.0.0.1", cluster.getNode(nodeName).httpPort());
+        socket.setSoTimeout(60_000);
+        String head = """
+                PUT /_security/user/%s HTTP/1.1
+                Authorization: Basic %s
+                Content-Type: application/json
+                Content-Length: %d
+                Expect: 100-continue
+
+                """.formatted(userName, encodeBase64(userName + ":password"), SUPERUSER.length());
+        socket.getOutputStream().write(head.replace("\n", "\r\n").getBytes(UTF_8));
+        assertThat(readResponseHead(socket)).startsWith("HTTP/1.1 100");
+        return socket;
+    }
+
+    private static String readResponseHead(Socket socket) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            head.append((char) input.readUnsignedByte());
+        }
+        return head.toString();
     }
 
     private static long requestMetadataVersion(Path nodeDirectory) throws IOException {

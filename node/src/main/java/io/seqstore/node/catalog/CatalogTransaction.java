@@ -1,0 +1,157 @@
+package io.seqstore.node.catalog;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.controller.ControllerClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One serializable change of the catalog. A plan may read any index, alias, template, policy or credential, so it commits only
+ * if no other catalog transaction has committed since, and is otherwise made again. A transaction that keeps losing joins a
+ * queue in the metadata, for which all later ones wait. Only progress depends on that queue.
+ */
+final class CatalogTransaction {
+    private static final EntryType<Boolean> LOCKS = new EntryType<>("catalog_lock", Boolean.class);
+    /** Rewritten by every transaction but a creation. Release 0.2.0 rewrites it for group changes and deletions. */
+    private static final String CHANGE_LOCK = "index_groups";
+
+    private static final String CREATION_LOCK = "index_creations";
+    /** The queue, in the order of entry versions. */
+    private static final String WAITER_KIND = "catalog_waiter";
+
+    private static final int UNQUEUED_ATTEMPT_COUNT = 3;
+    /** After this time at the head of the queue, a waiter is taken for crashed. */
+    private static final Duration WAITER_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration CONFLICT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ControllerClient controller;
+    private final Function<ClusterMetadata, List<MetadataChange>> planner;
+    private final String waiterName = UUID.randomUUID().toString();
+
+    CatalogTransaction(ControllerClient controller, Function<ClusterMetadata, List<MetadataChange>> planner) {
+        this.controller = controller;
+        this.planner = planner;
+    }
+
+    /** Returns metadata that has the changes. Never throws status 409, which a writer takes for "already stored". Blocks. */
+    ClusterMetadata commitChanges() {
+        for (int attempt = 0; attempt < UNQUEUED_ATTEMPT_COUNT; attempt++) {
+            ClusterMetadata committed = attemptCommit(waitForPredecessors());
+            if (committed != null) {
+                return committed;
+            }
+        }
+        try {
+            return commitAsWaiter();
+        } finally {
+            var _ = removeWaiter(waiterName);
+        }
+    }
+
+    private ClusterMetadata commitAsWaiter() {
+        long remainingNanos = CONFLICT_RETRY_TIMEOUT.toNanos();
+        while (remainingNanos > 0) {
+            if (controller.getMetadata().findEntry(WAITER_KIND, waiterName) == null) {
+                controller
+                        .executeTransaction(List.of(
+                                new MetadataChange.PutEntry(WAITER_KIND, waiterName, "{}", MetadataEntry.ANY_VERSION)))
+                        .join();
+            }
+            ClusterMetadata metadata = waitForPredecessors();
+            long startNanos = System.nanoTime();
+            ClusterMetadata committed = attemptCommit(metadata);
+            if (committed != null) {
+                return committed;
+            }
+            remainingNanos -= System.nanoTime() - startNanos;
+        }
+        throw new StoreException(
+                503,
+                "process_cluster_event_timeout_exception",
+                "a metadata change conflicted with others for " + CONFLICT_RETRY_TIMEOUT.toSeconds() + "s; retry");
+    }
+
+    /** Returns confirmed metadata, once the waiters that are now ahead of this transaction have left the queue. */
+    private ClusterMetadata waitForPredecessors() {
+        List<String> predecessors = controller.fetchLatestMetadata().join().getEntries(WAITER_KIND).stream()
+                .sorted(Comparator.comparingLong(MetadataEntry::version))
+                .map(MetadataEntry::name)
+                .takeWhile(name -> !name.equals(waiterName))
+                .toList();
+        for (String name : predecessors) {
+            controller
+                    .waitForMetadata(metadata -> metadata.findEntry(WAITER_KIND, name) == null, WAITER_TIMEOUT)
+                    .exceptionallyCompose(_ -> removeWaiter(name))
+                    .join();
+        }
+        return controller.getMetadata();
+    }
+
+    private CompletableFuture<ClusterMetadata> removeWaiter(String name) {
+        return controller.executeTransaction(
+                List.of(new MetadataChange.DeleteEntry(WAITER_KIND, name, MetadataEntry.ANY_VERSION)));
+    }
+
+    /** Returns null after a conflict. */
+    private @Nullable ClusterMetadata attemptCommit(ClusterMetadata metadata) {
+        if (CommitGuard.CURRENT.isBound()) {
+            CommitGuard.CURRENT.get().requireValid(metadata);
+        }
+        List<MetadataChange> planned = planner.apply(metadata);
+        if (planned.isEmpty()) {
+            return metadata;
+        }
+        // The locks come first, so that an outdated plan fails with a conflict, and not with an error of its changes.
+        List<MetadataChange> changes = new ArrayList<>(createLockChanges(metadata, planned));
+        changes.addAll(planned);
+        try {
+            return controller.executeTransaction(changes).join();
+        } catch (CompletionException failure) {
+            // The planner reports an existing index itself, unless that outcome is acceptable to it.
+            String type = StoreException.from(failure).getType();
+            if (!type.equals(MetadataChange.CONFLICT_TYPE) && !type.equals(IndexPlanner.ALREADY_EXISTS_TYPE)) {
+                throw failure;
+            }
+            if (controller.fetchLatestMetadata().join().getVersion() == metadata.getVersion()) {
+                // The plan conflicts with itself.
+                throw new StoreException(400, type, StoreException.from(failure).getReason(), failure);
+            }
+            return null;
+        }
+    }
+
+    /** Creations commute, because each has conditions on the names that it takes. So they do not conflict with each other. */
+    private static List<MetadataChange> createLockChanges(ClusterMetadata metadata, List<MetadataChange> planned) {
+        return planned.stream().allMatch(CatalogTransaction::isPartOfCreation)
+                        && planned.stream().anyMatch(MetadataChange.CreateIndex.class::isInstance)
+                ? List.of(
+                        LOCKS.createCondition(metadata, CHANGE_LOCK),
+                        new MetadataChange.PutEntry(LOCKS.getKind(), CREATION_LOCK, "true", MetadataEntry.ANY_VERSION))
+                : List.of(
+                        LOCKS.createCondition(metadata, CREATION_LOCK),
+                        LOCKS.createChange(metadata, CHANGE_LOCK, true));
+    }
+
+    private static boolean isPartOfCreation(MetadataChange change) {
+        return switch (change) {
+            // A rollover has also read that no other successor exists.
+            case MetadataChange.CreateIndex create ->
+                !create.settings().containsKey(RolloverService.SOURCE_INDEX_ID_KEY);
+            case MetadataChange.PutEntry put ->
+                put.kind().equals(IndexGroup.ENTRIES.getKind()) && put.expectedVersion() == MetadataEntry.ABSENT;
+            case MetadataChange.RequireEntry _, MetadataChange.RequireIndexAbsent _ -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,274 @@
+package io.seqstore.node;
+
+import static io.seqstore.node.InProcessCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.catalog.AliasOptions;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexPlanner;
+import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.LifecycleService;
+import io.seqstore.node.catalog.RolloverService;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The first node has the catalog. The test decides whether its peers confirm a metadata version, and with which clock. */
+class CatalogTest {
+    private static final int WAIT_FOR_VERSION_MESSAGE = 120;
+    private static final AliasOptions PLAIN_ALIAS = new AliasOptions(null, null);
+    private static final Semaphore PEER_REQUESTS = new Semaphore(0);
+
+    private static InProcessCluster cluster;
+    private static Node node;
+    private static Catalog catalog;
+    private static volatile Predicate<ClusterMetadata> isConfirmedByPeers;
+    private static volatile long peerClockOffsetMillis;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = new InProcessCluster(directory, Map.of());
+        node = cluster.getNodes().getFirst();
+        catalog = new Catalog(node.getSettings(), node.getController(), node.getTransport());
+        for (Node peer : cluster.getNodes().subList(1, 3)) {
+            peer.getTransport().registerHandler(WAIT_FOR_VERSION_MESSAGE, message -> {
+                ClusterMetadata metadata = node.getMetadata();
+                message.respondWhenComplete(
+                        isConfirmedByPeers.test(metadata)
+                                ? CompletableFuture.completedFuture(new WireWriter()
+                                        .writeVarLong(metadata.getVersion())
+                                        .writeLong(System.currentTimeMillis() + peerClockOffsetMillis))
+                                : CompletableFuture.failedFuture(StoreException.ofUnavailableShard("no confirmation")));
+                PEER_REQUESTS.release();
+            });
+        }
+    }
+
+    @AfterAll
+    static void closeCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void resetPeers() {
+        isConfirmedByPeers = _ -> true;
+        peerClockOffsetMillis = 0;
+    }
+
+    @Test
+    void commitsSlowPlanAmongContinuousChanges() {
+        catalog.commitPlan(planner -> planner.createDataStream("logs-slow-old"));
+        AtomicBoolean isFinished = new AtomicBoolean();
+        createIndex("contended", Map.of());
+        CompletableFuture<?> competitor = CompletableFuture.runAsync(
+                () -> {
+                    while (!isFinished.get()) {
+                        catalog.commitPlan(planner -> planner.addAlias("contended-alias", "contended", PLAIN_ALIAS));
+                    }
+                },
+                Thread::startVirtualThread);
+        try {
+            ClusterMetadata committed = catalog.commitPlan(planner -> {
+                long version = planner.getMetadata().getVersion();
+                catalog.getMetadataAccess().waitUntil(next -> next.getVersion() > version + 5, Duration.ofMillis(500));
+                planner.deleteDataStream("logs-slow-old");
+                planner.createDataStream("logs-slow-new");
+            });
+
+            assertThat(Catalog.findWriteIndex(committed, "logs-slow-new")).isNotNull();
+        } finally {
+            isFinished.set(true);
+            competitor.join();
+        }
+    }
+
+    @Test
+    void keepsIndexWhosePolicyIsDetachedDuringItsDeletion() {
+        IndexMetadata index = createIndex("detached", Map.of(LifecyclePolicy.POLICY_NAME_KEY, "detached"));
+        MetadataChange detachment =
+                new MetadataChange.UpdateSettings(index.indexId(), Map.of(), List.of(LifecyclePolicy.POLICY_NAME_KEY));
+
+        ClusterMetadata committed = commitInterleaved(
+                planner -> LifecyclePolicy.listUsers(planner.getMetadata(), "detached")
+                        .forEach(_ -> planner.deleteIndex(index)),
+                () -> catalog.getMetadataAccess().commitChanges(_ -> List.of(detachment)));
+
+        assertThat(committed.findIndex("detached")).isNotNull();
+    }
+
+    @Test
+    void keepsPolicyThatGetsAnIndexDuringItsDeletion() {
+        putPolicy("adopted", "30d");
+
+        ClusterMetadata committed = commitInterleaved(
+                planner -> {
+                    if (LifecyclePolicy.listUsers(planner.getMetadata(), "adopted")
+                            .isEmpty()) {
+                        planner.addChange(LifecyclePolicy.ENTRIES.createChange(planner.getMetadata(), "adopted", null));
+                    }
+                },
+                () -> createIndex("adopter", Map.of(LifecyclePolicy.POLICY_NAME_KEY, "adopted")));
+
+        assertThat(LifecyclePolicy.ENTRIES.findValue(committed, "adopted")).isNotNull();
+    }
+
+    @Test
+    void refusesDeletionThatOnlyAFormerCopyConfirms() {
+        IndexMetadata index = cluster.createIndex("shrunk", 6, 1);
+        isConfirmedByPeers = _ -> false;
+
+        assertUnavailable(() -> commitInterleaved(planner -> planner.deleteIndex(index), () -> {
+            // As for a primary's request, no catalog transaction changes the in-sync sets.
+            node.getController()
+                    .executeTransaction(List.of(new MetadataChange.UpdateSettings(
+                            index.indexId(), Map.of("number_of_replicas", "0"), List.of())))
+                    .join();
+            waitForSingleCopies(index);
+        }));
+        assertThat(node.getMetadata().findIndex("shrunk")).isNotNull();
+    }
+
+    @Test
+    void reservesNameAndWriteAliasOfUnconfirmedDeletion() {
+        IndexMetadata index = createIndex("reserved", Map.of());
+        createIndex("reserved-v2", Map.of());
+        catalog.commitPlan(planner -> planner.addAlias("reserved-alias", "reserved", PLAIN_ALIAS));
+        isConfirmedByPeers = metadata -> metadata.findIndex(index.indexId()) != null;
+        assertUnavailable(() -> catalog.commitPlan(planner -> planner.deleteIndex(index)));
+
+        for (String name : List.of("reserved", "reserved-alias")) {
+            assertUnavailable(() -> catalog.commitPlan(planner -> planner.addAlias(name, "reserved-v2", PLAIN_ALIAS)));
+            assertUnavailable(() -> createIndex(name, Map.of()));
+        }
+        isConfirmedByPeers = _ -> true;
+        catalog.commitPlan(planner -> planner.addAlias("reserved", "reserved-v2", PLAIN_ALIAS));
+    }
+
+    @Test
+    void refusesWritesThroughAliasThatReplacesUnconfirmedDeletion() {
+        IndexMetadata index = createIndex("swapped", Map.of());
+        createIndex("swapped-v2", Map.of());
+        isConfirmedByPeers = metadata -> metadata.findIndex(index.indexId()) != null;
+        assertUnavailable(() -> catalog.commitPlan(planner -> {
+            planner.deleteIndex(index);
+            planner.addAlias("swapped", "swapped-v2", PLAIN_ALIAS);
+        }));
+
+        assertUnavailable(
+                () -> catalog.confirmAliasMove(node.getMetadata(), "swapped").join());
+        isConfirmedByPeers = _ -> true;
+        catalog.commitPlan(planner -> planner.addAlias("swapped", "swapped-v2", PLAIN_ALIAS));
+        catalog.confirmAliasMove(node.getMetadata(), "swapped").join();
+    }
+
+    @Test
+    void deletesNoIndexByTheLocalClockAlone() throws InterruptedException {
+        putPolicy("immediate", "0ms");
+        cluster.createIndex("expired", 1);
+        catalog.getMetadataAccess()
+                .commitChanges(metadata -> List.of(new MetadataChange.UpdateSettings(
+                        metadata.getIndex("expired").indexId(),
+                        Map.of(LifecyclePolicy.POLICY_NAME_KEY, "immediate"),
+                        List.of())));
+        isConfirmedByPeers = _ -> false;
+        PEER_REQUESTS.drainPermits();
+
+        try (var _ = startLifecycleService()) {
+            boolean hasPolled = PEER_REQUESTS.tryAcquire(20, 20, TimeUnit.SECONDS);
+            assertThat(node.getMetadata().findIndex("expired")).isNotNull();
+            assertThat(hasPolled).isTrue();
+
+            isConfirmedByPeers = _ -> true;
+            waitUntil(metadata -> metadata.findIndex("expired") == null);
+        }
+    }
+
+    @Test
+    void restartsAgeThatOnlyTheLocalClockStarted() {
+        peerClockOffsetMillis = Duration.ofDays(40).toMillis();
+        long creationMillis = System.currentTimeMillis() + peerClockOffsetMillis;
+        isConfirmedByPeers = _ -> false;
+        catalog.commitPlan(planner -> planner.createDataStream("logs-clock-behind"));
+        isConfirmedByPeers = _ -> true;
+
+        try (var _ = startLifecycleService()) {
+            waitUntil(metadata -> Catalog.findWriteIndex(metadata, "logs-clock-behind")
+                            .settings()
+                            .get(LifecyclePolicy.START_DATE)
+                    >= creationMillis);
+        }
+    }
+
+    private static LifecycleService startLifecycleService() {
+        return new LifecycleService(
+                node.getSettings().withValue(LifecycleService.POLL_INTERVAL.key(), "20ms"),
+                catalog,
+                new RolloverService(catalog, node.getAdminService()));
+    }
+
+    /** Runs {@code concurrentChange} between the first run of {@code plan} and its commit. */
+    private static ClusterMetadata commitInterleaved(Consumer<IndexPlanner> plan, Runnable concurrentChange) {
+        AtomicBoolean hasRun = new AtomicBoolean();
+        return catalog.commitPlan(plan.andThen(_ -> {
+            if (!hasRun.getAndSet(true)) {
+                concurrentChange.run();
+            }
+        }));
+    }
+
+    private static void putPolicy(String name, String minimumAge) {
+        String json = "{'policy':{'phases':{'delete':{'min_age':'%s','actions':{'delete':{}}}}}}"
+                .formatted(minimumAge)
+                .replace('\'', '"');
+        catalog.getMetadataAccess()
+                .commitChanges(_ -> List.of(new MetadataChange.PutEntry(
+                        LifecyclePolicy.ENTRIES.getKind(), name, json, MetadataEntry.ANY_VERSION)));
+    }
+
+    /** Creates an index without replicas, with enough shards that a peer has one. */
+    private static IndexMetadata createIndex(String name, Map<String, String> settings) {
+        Map<String, String> values = new HashMap<>(settings);
+        values.putAll(Map.of("number_of_shards", "6", "number_of_replicas", "0"));
+        IndexMetadata index = catalog.commitPlan(
+                        planner -> planner.addChange(new MetadataChange.CreateIndex(name, values, "{}")))
+                .getIndex(name);
+        waitForSingleCopies(index);
+        return index;
+    }
+
+    private static void waitForSingleCopies(IndexMetadata index) {
+        waitUntil(metadata -> metadata.getShards(index).stream()
+                .allMatch(shard -> shard.inSyncCopies().size() == 1));
+    }
+
+    private static void waitUntil(Predicate<ClusterMetadata> condition) {
+        assertThat(catalog.getMetadataAccess().waitUntil(condition, TIMEOUT)).isPresent();
+    }
+
+    private static void assertUnavailable(ThrowingCallable request) {
+        assertThatThrownBy(request)
+                .satisfies(failure ->
+                        assertThat(StoreException.from(failure).getStatus()).isEqualTo(503));
+    }
+}

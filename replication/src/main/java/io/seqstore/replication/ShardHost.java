@@ -296,6 +296,8 @@ public final class ShardHost {
         int unopenedCount = shards.size() - (int) streamOpenCopies().count();
         context.setTotalCatchUpWeight(unopenedCount
                 + streamOpenCopies().mapToInt(CopyContext::getCatchUpWeight).sum());
+        context.setOutOfSyncCopyCount(
+                (int) streamOpenCopies().filter(copy -> !copy.isInSync()).count());
     }
 
     private void completeShutdownIfReady() {

@@ -32,6 +32,7 @@ public final class HostContext {
     private long nowMillis;
     private long lastId;
     private int totalCatchUpWeight = 1;
+    private int outOfSyncCopyCount;
     private double fileCopyResumeMillis;
 
     public HostContext(HostConfig config, HostPorts ports) {
@@ -124,8 +125,15 @@ public final class HostContext {
         totalCatchUpWeight = Math.max(1, weight);
     }
 
-    /** Returns a copy's share of the catch-up budget. */
+    public void setOutOfSyncCopyCount(int copyCount) {
+        outOfSyncCopyCount = copyCount;
+    }
+
+    /** Returns a copy's share of the catch-up budget. Copies that only follow the live stream have {@code weight} 0. */
     public int getCatchUpWindowBytes(int weight) {
+        if (weight == 0) {
+            return config.limits().catchUpBudgetBytes() / Math.max(totalCatchUpWeight, outOfSyncCopyCount);
+        }
         return (int) ((long) config.limits().catchUpBudgetBytes()
                 * Math.clamp(weight, 1, totalCatchUpWeight)
                 / totalCatchUpWeight);

@@ -58,8 +58,8 @@ final class HistoryStream {
         unacknowledgedRanges.removeIf(range -> range.fromSeqNo() <= toSeqNo && fromSeqNo <= range.toSeqNo());
     }
 
-    long countUnsentSlots() {
-        return unsentSlots.countMembers();
+    boolean hasUnsentStableSlots() {
+        return !unsentSlots.isEmpty() && unsentSlots.getFrom(0) <= log.getGlobalCheckpoint();
     }
 
     /** Returns the slots that the copy has once all messages sent so far, live ones included, have arrived. */
@@ -149,7 +149,7 @@ final class HistoryStream {
         target.sendRange(fromSeqNo, toSeqNo, keptRanges, resentBatches);
     }
 
-    private static long countBytes(List<Batch> batches) {
+    static long countBytes(List<Batch> batches) {
         return batches.stream().mapToLong(Batch::getEncodedLength).sum();
     }
 }

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class PeerSession implements HistoryStream.Target {
     private static final Logger LOG = LoggerFactory.getLogger(PeerSession.class);
 
+    /** A copy that is not required leaves the live stream when it lags by this many of its windows. */
+    private static final long MAX_LIVE_BACKLOG_WINDOWS = 2;
+
     private final CopyContext copy;
     private final CopyLog log;
     private final Peer peer;
@@ -33,6 +36,7 @@ final class PeerSession implements HistoryStream.Target {
     private final String reason;
     private final PeerHealth health;
     private final RangeSet durableSlots = new RangeSet();
+    private final LiveBacklog liveBacklog = new LiveBacklog();
     private final ResendTimer resendTimer = new ResendTimer();
     private final ResendTimer confirmationTimer = new ResendTimer();
     private @Nullable SnapshotSender snapshotSender;
@@ -163,8 +167,14 @@ final class PeerSession implements HistoryStream.Target {
         if (durableSlots.getCheckpoint() + 1 == replicate.fromSeqNo()) {
             quietSinceMillis = copy.getNowMillis();
         }
+        if (!peer.isRequired() && isLiveBacklogFull()) {
+            liveAfterSeqNo = Long.MAX_VALUE;
+        }
         if (isLive()) {
             announcedGlobalCheckpoint = replicate.globalCheckpoint();
+            if (!peer.isRequired()) {
+                liveBacklog.addBatch(replicate.toSeqNo(), HistoryStream.countBytes(replicate.batches()));
+            }
             if (!FaultPoints.shouldDrop("replication.live_batch", peer.identity.nodeName())) {
                 sendMessage(replicate);
             }
@@ -193,9 +203,9 @@ final class PeerSession implements HistoryStream.Target {
             stream.sendWithinWindow(durableSlots, windowBytes);
         }
         catchUpInTransit &= stream.hasUnacknowledgedRanges();
-        if (!isLive()
-                && (peer.isRequired()
-                        || stream.countUnsentSlots() <= copy.getLimits().window() / 4)) {
+        liveBacklog.applyCheckpoints(log.getGlobalCheckpoint(), durableSlots.getCheckpoint());
+        // A live batch stays in the copy's heap until every earlier slot has arrived.
+        if (!isLive() && (peer.isRequired() || (!stream.hasUnsentStableSlots() && !isLiveBacklogFull()))) {
             liveAfterSeqNo = log.getMaxSeqNo();
             FaultPoints.hit(peer.isRequired() ? "reconciliation.report_received" : "catch_up.joined_live_stream");
         }
@@ -205,6 +215,10 @@ final class PeerSession implements HistoryStream.Target {
             ToReplica announcement = new ToReplica.Checkpoint(announcedGlobalCheckpoint, log.getRetentionFloor());
             copy.sendMessage(peer.identity.nodeName(), peer.identity.incarnation(), id, announcement, lazy);
         }
+    }
+
+    private boolean isLiveBacklogFull() {
+        return liveBacklog.getStableBytes() > MAX_LIVE_BACKLOG_WINDOWS * windowBytes;
     }
 
     /** Samples progress, and sends the repetitions and the probe that are due. */

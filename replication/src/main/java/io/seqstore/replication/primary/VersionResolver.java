@@ -96,8 +96,15 @@ final class VersionResolver {
     private void recoverResults(long firstSeqNo) {
         executedBefore = true;
         observedSeqNo = firstSeqNo;
-        for (Batch batch : log.readBatches(firstSeqNo, firstSeqNo + request.getItemCount() - 1, Integer.MAX_VALUE)) {
-            for (int index = batch.findCeilingIndex(firstSeqNo); index < batch.getOperationCount(); index++) {
+        long lastSeqNo = firstSeqNo + request.getItemCount() - 1;
+        // One batch at a time: if few items were stored, the rest of the range holds other requests of any size.
+        for (long seqNo = firstSeqNo; seqNo <= lastSeqNo; ) {
+            List<Batch> batches = log.readBatches(seqNo, lastSeqNo, 1);
+            if (batches.isEmpty()) {
+                break;
+            }
+            Batch batch = batches.getFirst();
+            for (int index = batch.findCeilingIndex(seqNo); index < batch.getOperationCount(); index++) {
                 if (batch.getRequestId(index).equals(request.getRequestId())) {
                     recoverResult(batch.getOperation(index), batch.getTerm());
                     answeredItems.set(batch.getItemIndex(index));
@@ -106,6 +113,10 @@ final class VersionResolver {
                     }
                 }
             }
+            if (!batch.getRequestId(batch.getOperationCount() - 1).equals(request.getRequestId())) {
+                break; // The slots of a request are consecutive.
+            }
+            seqNo = batch.getLastSeqNo() + 1;
         }
         if (firstSeqNo <= log.getStore().getUnreplayableSeqNo()) {
             failUnansweredItems();

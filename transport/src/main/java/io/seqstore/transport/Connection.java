@@ -25,6 +25,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     static final long MAX_QUEUED_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16L << 20, 256L << 20);
 
     private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
+    private final Queue<DeferredRequest> deferredRequests = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final FrameDecoder decoder = new FrameDecoder();
@@ -56,12 +57,26 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     final void forceEnqueueFrame(Frame frame) {
         queuedBytes.addAndGet(frame.getEncodedLength());
         queue.add(frame);
+        scheduleDrain();
+    }
+
+    final void deferRequest(DeferredRequest request) {
+        deferredRequests.add(request);
+        request.response().whenComplete((_, failure) -> {
+            if (failure != null) {
+                deferredRequests.remove(request);
+            }
+        });
+        scheduleDrain();
+    }
+
+    private void scheduleDrain() {
         Channel channel = writableChannel;
         if (channel != null && drainScheduled.compareAndSet(false, true)) {
             try {
                 channel.eventLoop().execute(() -> drainQueue(channel));
             } catch (RejectedExecutionException e) {
-                LOG.debug("discarding messageType={}: the transport is closed", frame.messageType());
+                LOG.debug("discarding frames: the transport is closed");
             }
         }
     }
@@ -83,7 +98,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         drainScheduled.set(false);
         ByteBuf buffer = null;
         Frame frame;
-        while (channel.isWritable() && (frame = queue.poll()) != null) {
+        while (channel.isWritable() && (frame = pollFrame()) != null) {
             long pendingBytes = queuedBytes.getAndAdd(-frame.getEncodedLength());
             buffer = reserveBuffer(channel, buffer, Frame.HEADER_BYTES, pendingBytes);
             frame.writeHeader(buffer);
@@ -95,9 +110,29 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             }
         }
         if (buffer != null) {
+            boolean isBacklogged = !channel.isWritable();
             channel.writeAndFlush(buffer, channel.voidPromise());
             onFramesWritten(channel);
+            // Only a link that makes progress is saturated. A stalled one closes, and its requests can go to another
+            // node.
+            if (isBacklogged) {
+                long nowNanos = System.nanoTime();
+                deferredRequests.forEach(request -> request.refuseIfExpired(nowNanos));
+            }
         }
+    }
+
+    /** The result still counts in {@link #queuedBytes}. */
+    private @Nullable Frame pollFrame() {
+        Frame frame = queue.poll();
+        DeferredRequest request;
+        while (frame == null && (request = deferredRequests.poll()) != null) {
+            frame = request.encodeFrame();
+            if (frame != null) {
+                queuedBytes.addAndGet(frame.getEncodedLength());
+            }
+        }
+        return frame;
     }
 
     private static ByteBuf reserveBuffer(

@@ -126,7 +126,8 @@ final class InboundConnection extends Connection {
      */
     private void sendFrame(Frame frame) {
         Handshake destination = peer;
-        if (destination == null || Transport.shouldDropFrame(destination.sender(), destination.lane(), frame)) {
+        if (destination == null
+                || Transport.shouldDropFrame(destination.sender(), destination.lane(), frame.messageType())) {
             return;
         }
         if (enqueueFrame(frame)) {

@@ -43,13 +43,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sends messages and requests to other nodes, over connections opened on demand. Delivery is at most once, and in order
- * per connection. Handlers, listeners and futures run on I/O threads and must not block. Thread-safe.
+ * per connection and priority. Handlers, listeners and futures run on I/O threads and must not block. Thread-safe.
  */
 public final class Transport implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
@@ -195,13 +196,7 @@ public final class Transport implements AutoCloseable {
         CompletableFuture<WireReader> response = new CompletableFuture<>();
         Frame frame = new Frame(Frame.Kind.REQUEST, messageType, nextCorrelationId.incrementAndGet(), payload);
         try {
-            Future<?> timer = selectTimerLoop(lane)
-                    .schedule(
-                            () -> response.completeExceptionally(new TransportException(
-                                    "no response from " + destination + " within " + timeout.toMillis() + " ms", true)),
-                            timeout.toNanos(),
-                            TimeUnit.NANOSECONDS);
-            response.whenComplete((result, failure) -> timer.cancel(false));
+            scheduleTimeout(destination, lane, response, timeout);
             if (!sendFrame(destination, lane, frame, response)) {
                 response.completeExceptionally(
                         new TransportException("the send queue to " + destination + " is full", false));
@@ -210,6 +205,50 @@ public final class Transport implements AutoCloseable {
             response.completeExceptionally(new TransportException("node [" + nodeName + "] is shutting down", false));
         }
         return response;
+    }
+
+    /**
+     * As {@link #request}, for bulk data to another node, which must not delay the other traffic of its lane. The request waits until
+     * the connection has nothing else to write, and only then runs {@code encoder}, on an I/O thread. The caller bounds the
+     * number of such requests. Cancelling the future withdraws a request that still waits.
+     *
+     * @param maxQueueTime after this long, a saturated link fails the unsent request with status 429
+     */
+    public CompletableFuture<WireReader> requestWithLowPriority(
+            NodeAddress destination,
+            Lane lane,
+            int messageType,
+            Supplier<WireWriter> encoder,
+            Duration maxQueueTime,
+            Duration timeout) {
+        CompletableFuture<WireReader> response = new CompletableFuture<>();
+        long correlationId = nextCorrelationId.incrementAndGet();
+        try {
+            scheduleTimeout(destination, lane, response, timeout);
+            OutboundConnection connection = getConnection(new Route(destination, lane));
+            connection.getPendingRequests().addRequest(correlationId, response);
+            if (!shouldDropFrame(destination, lane, messageType)) {
+                connection.deferRequest(new DeferredRequest(
+                        () -> new Frame(Frame.Kind.REQUEST, messageType, correlationId, encoder.get()),
+                        System.nanoTime() + maxQueueTime.toNanos(),
+                        response));
+            }
+            connection.failRequestsIfClosed(destination);
+        } catch (RejectedExecutionException e) {
+            response.completeExceptionally(new TransportException("node [" + nodeName + "] is shutting down", false));
+        }
+        return response;
+    }
+
+    private void scheduleTimeout(
+            NodeAddress destination, Lane lane, CompletableFuture<WireReader> response, Duration timeout) {
+        Future<?> timer = selectTimerLoop(lane)
+                .schedule(
+                        () -> response.completeExceptionally(new TransportException(
+                                "no response from " + destination + " within " + timeout.toMillis() + " ms", true)),
+                        timeout.toNanos(),
+                        TimeUnit.NANOSECONDS);
+        response.whenComplete((result, failure) -> timer.cancel(false));
     }
 
     /** Pings on each open connection to {@code destination}, so that a dead one closes before a request needs it. */
@@ -244,8 +283,8 @@ public final class Transport implements AutoCloseable {
                 .forEach(connection -> connection.getPendingRequests().failAll(failure));
     }
 
-    static boolean shouldDropFrame(NodeAddress destination, Lane lane, Frame frame) {
-        return FaultPoints.shouldDrop("transport.send", new MessageRoute(destination, lane, frame.messageType()));
+    static boolean shouldDropFrame(NodeAddress destination, Lane lane, int messageType) {
+        return FaultPoints.shouldDrop("transport.send", new MessageRoute(destination, lane, messageType));
     }
 
     Handshake createHandshake(String receiverName, Lane lane) {
@@ -294,7 +333,7 @@ public final class Transport implements AutoCloseable {
             (lane == Lane.CONTROL ? controlGroup : localDeliveryLoop).execute(() -> dispatchMessage(message));
             return true;
         }
-        boolean accepted = shouldDropFrame(destination, lane, frame) || connection.enqueueFrame(frame);
+        boolean accepted = shouldDropFrame(destination, lane, frame.messageType()) || connection.enqueueFrame(frame);
         connection.failRequestsIfClosed(destination);
         return accepted;
     }

@@ -15,4 +15,13 @@ public final class TransportException extends StoreException {
     public boolean isPossiblyDelivered() {
         return possiblyDelivered;
     }
+
+    private TransportException(StoreException refusal) {
+        super(refusal.getStatus(), refusal.getType(), refusal.getReason());
+        possiblyDelivered = false;
+    }
+
+    static TransportException ofSaturatedLink() {
+        return new TransportException(ofOverload("the network between the nodes is saturated; retry later"));
+    }
 }

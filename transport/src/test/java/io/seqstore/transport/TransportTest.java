@@ -106,6 +106,45 @@ class TransportTest {
     }
 
     @Test
+    void sendsLowPriorityRequestsLastUnlessTheyExpireOrAreCancelled() throws Exception {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        BlockingQueue<String> received = new LinkedBlockingQueue<>();
+        receiver.registerHandler(OTHER, message -> {
+            received.add(message.getPayload().readString());
+            message.respond(new WireWriter());
+        });
+        assertThat(sendEcho(sender, receiver, Lane.DATA)).succeedsWithin(TIMEOUT);
+        List<CompletableFuture<WireReader>> responses = new ArrayList<>();
+        // The queue cannot drain during a task of its only I/O thread.
+        sender.getDataEventLoopGroup()
+                .submit(() -> {
+                    for (String name : List.of("first", "cancelled", "expired", "last")) {
+                        responses.add(sender.requestWithLowPriority(
+                                receiver.getLocalAddress(),
+                                Lane.DATA,
+                                OTHER,
+                                () -> new WireWriter().writeString(name).writeByteArray(new byte[2 << 20]),
+                                name.equals("expired") ? Duration.ZERO : TIMEOUT,
+                                TIMEOUT));
+                    }
+                    responses.get(1).cancel(false);
+                    sender.send(
+                            receiver.getLocalAddress(),
+                            Lane.DATA,
+                            OTHER,
+                            new WireWriter().writeString("acknowledgment"));
+                })
+                .get();
+        assertThat(responses.getLast()).succeedsWithin(TIMEOUT);
+        assertThat(received).containsExactly("acknowledgment", "first", "last");
+        assertThat(getFailure(responses.get(2))).isInstanceOfSatisfying(TransportException.class, failure -> {
+            assertThat(failure.getStatus()).isEqualTo(429);
+            assertThat(failure.isPossiblyDelivered()).isFalse();
+        });
+    }
+
+    @Test
     void blockedNameLookupDelaysNoOtherConnection() throws Exception {
         Transport sender = startTransport("sender");
         NodeAddress receiver = startTransport("receiver").getLocalAddress();

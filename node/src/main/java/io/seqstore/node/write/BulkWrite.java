@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one client request, grouped by shard as they are added. Not thread-safe. */
@@ -23,6 +24,7 @@ public final class BulkWrite {
     private final List<ItemGroup> firstGroups = new ArrayList<>();
     private final Map<Integer, StoreException> failures = new HashMap<>();
     private final FailedShards failedShards;
+    private final BooleanSupplier isAbandoned;
     private ItemGroup[] groups = new ItemGroup[2];
     private int[] indicesInGroup = new int[2];
     private @Nullable ItemGroup currentGroup;
@@ -57,10 +59,12 @@ public final class BulkWrite {
     }
 
     public BulkWrite() {
-        this(new FailedShards());
+        this(new FailedShards(), () -> false);
     }
 
-    public BulkWrite(FailedShards failedShards) {
+    /** @param isAbandoned whether the client has disconnected, which ends the retries; any thread may call it */
+    public BulkWrite(FailedShards failedShards, BooleanSupplier isAbandoned) {
+        this.isAbandoned = isAbandoned;
         this.failedShards = failedShards;
     }
 
@@ -115,6 +119,18 @@ public final class BulkWrite {
         return itemCount;
     }
 
+    /** After {@link WriteService#executeBulk}, returns the size of the shard requests that are in flight together. */
+    public long getShardRequestBytes() {
+        long byteCount = 0;
+        for (ItemGroup first : firstGroups) {
+            boolean isConcurrent = first.getShardNumber() == ItemGroup.ANY_SHARD;
+            for (ItemGroup group = first; group != null; group = isConcurrent ? group.getSuccessor() : null) {
+                byteCount += group.getRequestBytes();
+            }
+        }
+        return byteCount;
+    }
+
     /** Returns the first group of each shard; {@link ItemGroup#getSuccessor} leads to the others. */
     List<ItemGroup> getFirstGroups() {
         return firstGroups;
@@ -153,7 +169,7 @@ public final class BulkWrite {
         ShardId key = new ShardId(index.indexId(), shardNumber);
         group = openGroups.get(key);
         if (group == null) {
-            group = new ItemGroup(index, shardNumber);
+            group = new ItemGroup(index, shardNumber, isAbandoned);
             firstGroups.add(group);
             openGroups.put(key, group);
         } else if (group.isFull()) {

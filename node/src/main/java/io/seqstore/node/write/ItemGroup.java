@@ -7,6 +7,7 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.IndexMetadata;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +26,22 @@ final class ItemGroup {
 
     private final IndexMetadata index;
     private final int shardNumber;
+    private final BooleanSupplier isAbandoned;
     private WriteItem[] items = new WriteItem[2];
     private byte[][] sourceArrays = new byte[2][];
     private int[] sourceOffsets = new int[2];
     private int[] sourceLengths = new int[2];
     private int itemCount;
     private long sourceBytes;
+    private int compressedBytes;
     private int updateCount;
     private long aliasEpoch = WriteRequest.NO_ALIAS;
     private @Nullable ItemGroup successor;
     private @Nullable ShardResponse response;
     private int firstResultIndex;
 
-    ItemGroup(IndexMetadata index, int shardNumber) {
+    ItemGroup(IndexMetadata index, int shardNumber, BooleanSupplier isAbandoned) {
+        this.isAbandoned = isAbandoned;
         this.index = index;
         this.shardNumber = shardNumber;
     }
@@ -74,7 +78,7 @@ final class ItemGroup {
 
     /** Creates the group for the items that follow this group's. It is refused whenever this one is, which keeps their order. */
     ItemGroup createSuccessor() {
-        successor = new ItemGroup(index, shardNumber);
+        successor = new ItemGroup(index, shardNumber, isAbandoned);
         successor.aliasEpoch = aliasEpoch;
         return successor;
     }
@@ -128,5 +132,18 @@ final class ItemGroup {
 
     long getSourceBytes() {
         return sourceBytes;
+    }
+
+    void setCompressedBytes(int byteCount) {
+        compressedBytes = byteCount;
+    }
+
+    /** Returns the size of the sources in the shard request. A small group is not compressed on its own. */
+    long getRequestBytes() {
+        return compressedBytes > 0 ? compressedBytes : sourceBytes;
+    }
+
+    boolean isAbandoned() {
+        return isAbandoned.getAsBoolean();
     }
 }

@@ -3,17 +3,21 @@ package io.seqstore.node.write;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.TransportException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Delivers write attempts to primaries, directly or over the transport, and receives those of other coordinators. */
 final class PrimaryClient {
@@ -29,8 +33,12 @@ final class PrimaryClient {
         peers.getTransport().registerHandler(MessageTypes.WRITE, this::handleAttempt);
     }
 
-    /** {@code onResult} runs once, on any thread. {@code remainingMillis} is what is left of the client's timeout. */
-    void sendAttempt(
+    /**
+     * {@code onResult} runs once, on any thread. {@code remainingMillis} is what is left of the client's timeout.
+     *
+     * @return an action that withdraws the attempt if it has not left this node's send queue
+     */
+    Runnable sendAttempt(
             String nodeName,
             ShardId shardId,
             WriteRequest request,
@@ -40,16 +48,33 @@ final class PrimaryClient {
         long timeoutMillis = Math.clamp(remainingMillis, 0, ATTEMPT_TIMEOUT.toMillis());
         if (nodeName.equals(peers.getLocalNodeName())) {
             admission.submitAttempt(shardId, request, attempt, timeoutMillis, onResult);
-            return;
+            return () -> {};
         }
-        WireWriter payload = new WireWriter().writeShardId(shardId);
-        request.writeTo(payload);
-        attempt.writeTo(payload);
-        payload.writeVarLong(timeoutMillis);
-        peers.sendRequest(nodeName, Lane.DATA, MessageTypes.WRITE, payload, ATTEMPT_TIMEOUT)
-                .thenApply(AttemptResult::readFrom)
+        NodeMetadata node = peers.getMetadata().findNode(nodeName);
+        if (node == null) {
+            onResult.accept(new AttemptResult.Rejected(
+                    StoreException.ofUnavailableShard("node [" + nodeName + "] is not registered")));
+            return () -> {};
+        }
+        long startMillis = ShardLoop.getMonotonicMillis();
+        Supplier<WireWriter> encoder = () -> {
+            WireWriter payload = new WireWriter().writeShardId(shardId);
+            request.writeTo(payload);
+            attempt.writeTo(payload);
+            // The send queue and the primary's admission share one half of timeoutMillis.
+            return payload.writeVarLong(
+                    Math.max(0, timeoutMillis - 2 * (ShardLoop.getMonotonicMillis() - startMillis)));
+        };
+        Duration maxQueueTime =
+                attempt.followsUncertainAttempt() ? ATTEMPT_TIMEOUT : Duration.ofMillis(timeoutMillis / 2);
+        // Replication precedes new writes, or else a backlog of these would make healthy copies look silent.
+        CompletableFuture<WireReader> response = peers.getTransport()
+                .requestWithLowPriority(
+                        node.getAddress(), Lane.DATA, MessageTypes.WRITE, encoder, maxQueueTime, ATTEMPT_TIMEOUT);
+        response.thenApply(AttemptResult::readFrom)
                 .exceptionally(PrimaryClient::classifyFailure)
                 .thenAccept(onResult);
+        return () -> response.cancel(false);
     }
 
     private static AttemptResult classifyFailure(Throwable failure) {

@@ -6,15 +6,23 @@ import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardLoop;
+import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import io.seqstore.replication.retry.WriteRetry;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Drives the retries of the shard requests that this node coordinates on one loop. Owned by that loop. */
 final class ShardRequestRunner {
+    /** A request gets this long for its first attempt, even if its client has a shorter timeout or has disconnected. */
+    static final long MIN_TIMEOUT_MILLIS = 1000;
+
     private final ShardLoop loop;
     private final Peers peers;
     private final PrimaryClient primaries;
@@ -34,11 +42,23 @@ final class ShardRequestRunner {
             ShardLoad load,
             WriteRequest request,
             long deadlineMillis,
+            BooleanSupplier isAbandoned,
             Consumer<ShardResponse> onResponse) {
-        PendingRequest pending = new PendingRequest(shardId, load, request, deadlineMillis, onResponse);
+        PendingRequest pending = new PendingRequest(shardId, load, request, deadlineMillis, isAbandoned, onResponse);
         pendingRequests.add(pending);
         load.recordRequest(ShardLoop.getMonotonicMillis());
         pending.advanceRetry();
+    }
+
+    private Consumer<AttemptResult> createResultHandler(
+            AtomicReference<@Nullable PendingRequest> receiver, WriteAttempt attempt) {
+        return result -> loop.execute(() -> {
+            PendingRequest pending = receiver.get();
+            if (pending != null) {
+                pending.retry.onResult(attempt, result, ShardLoop.getMonotonicMillis());
+                pending.advanceRetry();
+            }
+        });
     }
 
     private final class PendingRequest implements WriteRetry.Driver {
@@ -46,16 +66,24 @@ final class ShardRequestRunner {
         private final ShardId shardId;
         private final ShardLoad load;
         private final WriteRequest request;
+        private final BooleanSupplier isAbandoned;
         private final Consumer<ShardResponse> onResponse;
         private final long deadlineMillis;
         private final WriteRetry retry;
+
+        /** Cleared at the end, so that an attempt that outlives its request does not retain the client's body. */
+        private final AtomicReference<@Nullable PendingRequest> resultReceiver = new AtomicReference<>(this);
+
+        private Runnable attemptWithdrawal = () -> {};
 
         PendingRequest(
                 ShardId shardId,
                 ShardLoad load,
                 WriteRequest request,
                 long deadlineMillis,
+                BooleanSupplier isAbandoned,
                 Consumer<ShardResponse> onResponse) {
+            this.isAbandoned = isAbandoned;
             this.shardId = shardId;
             this.load = load;
             this.request = request;
@@ -66,7 +94,11 @@ final class ShardRequestRunner {
 
         void advanceRetry() {
             if (!retry.isDone()) {
-                retry.advance(peers.getMetadata().findShard(shardId), ShardLoop.getMonotonicMillis());
+                boolean endsEarly = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= MIN_TIMEOUT_MILLIS
+                        && isAbandoned.getAsBoolean();
+                retry.advance(
+                        peers.getMetadata().findShard(shardId),
+                        endsEarly ? deadlineMillis : ShardLoop.getMonotonicMillis());
             }
         }
 
@@ -75,16 +107,14 @@ final class ShardRequestRunner {
             if (attempt.number() > 0) {
                 metrics.recordRetry();
             }
-            primaries.sendAttempt(
+            attemptWithdrawal.run();
+            attemptWithdrawal = primaries.sendAttempt(
                     nodeName,
                     shardId,
                     request,
                     attempt,
                     deadlineMillis - ShardLoop.getMonotonicMillis(),
-                    result -> loop.execute(() -> {
-                        retry.onResult(attempt, result, ShardLoop.getMonotonicMillis());
-                        advanceRetry();
-                    }));
+                    createResultHandler(resultReceiver, attempt));
         }
 
         @Override
@@ -99,6 +129,8 @@ final class ShardRequestRunner {
 
         private void finishRequest(ShardResponse response) {
             pendingRequests.remove(this);
+            resultReceiver.set(null);
+            attemptWithdrawal.run();
             load.recordResponse(response.results(), ShardLoop.getMonotonicMillis());
             metrics.recordLatency(System.nanoTime() - startNanos);
             onResponse.accept(response);

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -24,11 +24,8 @@ import java.util.random.RandomGenerator;
 final class ShardWriter {
     private static final int MAX_MERGED_REQUESTS_IN_FLIGHT = 2;
 
-    /** A request gets this long for its first attempt even if the client's timeout is shorter. */
-    private static final long MIN_TIMEOUT_MILLIS = 1000;
-
-    private static final ThreadLocal<RandomGenerator> RANDOM =
-            ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()).split());
+    /** Generated ids are not checked for existence, so no client may be able to predict one and create it first. */
+    private static final RandomGenerator RANDOM = new SecureRandom();
 
     /** Groups with different timeouts or alias epochs are not merged, so that no client's request fails another's items. */
     private record MergeKey(ShardId shardId, long timeoutMillis, long aliasEpoch) {}
@@ -63,8 +60,15 @@ final class ShardWriter {
         group.copyTo(builder);
         WriteRequest request =
                 builder.build(generateRequestId(shardId, group.getIndex())).withAliasEpoch(group.getAliasEpoch());
-        loop.execute(() ->
-                sendRequest(shardId, group.getIndex(), load, request, computeDeadline(timeoutMillis), response -> {
+        group.setCompressedBytes(request.getSources().getStoredBytes());
+        loop.execute(() -> sendRequest(
+                shardId,
+                group.getIndex(),
+                load,
+                request,
+                computeDeadline(timeoutMillis),
+                group::isAbandoned,
+                response -> {
                     group.setResponse(response);
                     onComplete.run();
                 }));
@@ -76,8 +80,9 @@ final class ShardWriter {
             ShardLoad load,
             WriteRequest request,
             long deadlineMillis,
+            BooleanSupplier isAbandoned,
             Consumer<ShardResponse> onResponse) {
-        sendUntilExecuted(shardId, index, load, request, deadlineMillis, response -> {
+        sendUntilExecuted(shardId, index, load, request, deadlineMillis, isAbandoned, response -> {
             // Refused items are written again, and counted then.
             if (!response.hasAliasRefusal()) {
                 metrics.recordResults(request, response.results());
@@ -92,15 +97,16 @@ final class ShardWriter {
             ShardLoad load,
             WriteRequest request,
             long deadlineMillis,
+            BooleanSupplier isAbandoned,
             Consumer<ShardResponse> onResponse) {
-        runner.startRequest(shardId, load, request, deadlineMillis, response -> {
+        runner.startRequest(shardId, load, request, deadlineMillis, isAbandoned, response -> {
             DeferredItems deferred = DeferredItems.findIn(response);
             if (deferred == null) {
                 onResponse.accept(response);
                 return;
             }
             WriteRequest remainder = deferred.buildRequest(request, generateRequestId(shardId, index));
-            sendUntilExecuted(shardId, index, load, remainder, deadlineMillis, resent -> {
+            sendUntilExecuted(shardId, index, load, remainder, deadlineMillis, isAbandoned, resent -> {
                 deferred.setResults(resent.results());
                 onResponse.accept(response);
             });
@@ -108,12 +114,15 @@ final class ShardWriter {
     }
 
     private static long computeDeadline(long timeoutMillis) {
-        return ShardLoop.getMonotonicMillis() + Math.max(timeoutMillis, MIN_TIMEOUT_MILLIS);
+        return ShardLoop.getMonotonicMillis() + Math.max(timeoutMillis, ShardRequestRunner.MIN_TIMEOUT_MILLIS);
     }
 
     private static RequestId generateRequestId(ShardId shardId, IndexMetadata index) {
-        return RequestId.generate(
-                FaultPoints.getWallClockMillis(), RANDOM.get(), shardId.shardNumber(), index.getShardCount());
+        return generateRequestId(shardId.shardNumber(), index.getShardCount());
+    }
+
+    static RequestId generateRequestId(int shardNumber, int shardCount) {
+        return RequestId.generate(FaultPoints.getWallClockMillis(), RANDOM, shardNumber, shardCount);
     }
 
     private final class MergeQueue {
@@ -159,6 +168,7 @@ final class ShardWriter {
                     load,
                     request,
                     computeDeadline(key.timeoutMillis),
+                    () -> groups.stream().allMatch(waiting -> waiting.group.isAbandoned()),
                     response -> completeGroups(groups, response));
         }
 

@@ -1,5 +1,6 @@
 package io.seqstore.rest.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -59,9 +61,8 @@ public record HealthEndpoint(
                 ? metadataAccess.getMetadata()
                 : metadataAccess.fetchConfirmedMetadata().join();
         boolean waits = !condition.test(metadata);
-        Optional<ClusterMetadata> satisfying = waits
-                ? metadataAccess.waitUntil(condition, IndexParameters.getTimeout(request))
-                : Optional.of(metadata);
+        Optional<ClusterMetadata> satisfying =
+                waits ? waitForCondition(request, condition, metadata) : Optional.of(metadata);
         // The quorum can be lost during the wait.
         boolean hasQuorum = !(isLocal || waits) || metadataAccess.checkQuorum();
         boolean timedOut =
@@ -90,6 +91,19 @@ public record HealthEndpoint(
         return level.equals("cluster")
                 ? RestResponse.ofJson(status, response)
                 : LargeResponses.ofJson(request, status, response);
+    }
+
+    /** Tests {@code condition} on the request's thread, because its cost depends on the client's index expression. */
+    private Optional<ClusterMetadata> waitForCondition(
+            RestRequest request, Predicate<ClusterMetadata> condition, ClusterMetadata initial) {
+        AtomicReference<ClusterMetadata> tested = new AtomicReference<>(initial);
+        boolean isSatisfied = request.waitWhileConnected(IndexParameters.getTimeout(request), interval -> {
+            long version = requireNonNull(tested.get()).getVersion();
+            Optional<ClusterMetadata> newer = metadataAccess.waitUntil(next -> next.getVersion() > version, interval);
+            newer.ifPresent(tested::set);
+            return newer.filter(condition).isPresent();
+        });
+        return isSatisfied ? Optional.of(requireNonNull(tested.get())) : Optional.empty();
     }
 
     /** Returns null if a named index does not exist. */

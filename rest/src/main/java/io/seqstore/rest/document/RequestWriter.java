@@ -32,6 +32,9 @@ final class RequestWriter {
     private final int minimumCopies;
     private final BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
 
+    /** The part of the reservation that the next bulk replaces with its compressed size. */
+    private long estimatedBytes;
+
     /** @param refresher makes the acknowledged writes of some shards visible to searches */
     record Services(
             Catalog catalog,
@@ -47,6 +50,12 @@ final class RequestWriter {
         refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         request.getChoiceParameter("_source", "false");
+    }
+
+    /** Reserves the memory of the shard requests, which at worst are as large as the body. Throws a 429 if it does not fit. */
+    void reserveShardRequests(boolean isSliced) {
+        request.getBody().reserveOverhead(request.getBody().getLength());
+        estimatedBytes = isSliced ? 0 : request.getBody().getLength();
     }
 
     /** The result completes on a shard's thread, so its dependents must not block. */
@@ -102,7 +111,7 @@ final class RequestWriter {
             CompletableFuture<?> resolution = target.resolveIndex(services.catalog, metadata, request.getAuthorizer());
             if (minimumCopies > 1) {
                 resolution = resolution.thenRunAsync(
-                        () -> target.waitForActiveShards(services.catalog, minimumCopies, timeout),
+                        () -> target.waitForActiveShards(services.catalog, request, minimumCopies, timeout),
                         Thread::startVirtualThread);
             }
             if (!resolution.isDone()) {
@@ -117,6 +126,10 @@ final class RequestWriter {
     }
 
     private CompletableFuture<BulkResults> executeBulk(WriteItems items) {
-        return services.writeService.executeBulk(items.toBulkWrite(failedShards, isBulk), timeout);
+        BulkWrite bulk = items.toBulkWrite(failedShards, request::isDisconnected, isBulk);
+        CompletableFuture<BulkResults> results = services.writeService.executeBulk(bulk, timeout);
+        request.getBody().reserveOverhead(Math.min(0, bulk.getShardRequestBytes() - estimatedBytes));
+        estimatedBytes = 0;
+        return results;
     }
 }

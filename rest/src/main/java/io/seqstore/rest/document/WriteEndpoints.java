@@ -71,13 +71,13 @@ public final class WriteEndpoints {
         long startNanos = System.nanoTime();
         RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ true);
         BulkParser parser = new BulkParser(request.getBody(), request::getParameter, maxDocumentBytes);
-        return parseItems(
-                request,
-                parser::parseFirstSlice,
-                items -> parser.hasNextSlice()
-                        ? new SlicedBulk(parser, writer, request.getBody(), services.workers())
-                                .writeSlices(items, startNanos)
-                        : writeItems(request, writer, items, response -> response.renderBulkResults(startNanos)));
+        return parseItems(request, parser::parseFirstSlice, items -> {
+            writer.reserveShardRequests(parser.hasNextSlice());
+            return parser.hasNextSlice()
+                    ? new SlicedBulk(parser, writer, request.getBody(), services.workers())
+                            .writeSlices(items, startNanos)
+                    : writeItems(request, writer, items, response -> response.renderBulkResults(startNanos));
+        });
     }
 
     private CompletableFuture<RestResponse> indexDocument(RestRequest request) {
@@ -88,10 +88,10 @@ public final class WriteEndpoints {
 
     private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteAction action) {
         RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ false);
-        return parseItems(
-                request,
-                () -> parseDocument(request, action),
-                items -> writeItems(request, writer, items, WriteResponse::renderSingleResult));
+        return parseItems(request, () -> parseDocument(request, action), items -> {
+            writer.reserveShardRequests(/* isSliced= */ false);
+            return writeItems(request, writer, items, WriteResponse::renderSingleResult);
+        });
     }
 
     private WriteItems parseDocument(RestRequest request, WriteAction action) {

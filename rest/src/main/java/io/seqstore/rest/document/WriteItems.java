@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -118,8 +119,8 @@ final class WriteItems {
      *
      * @param isBulk whether an {@code index} action with an id may create a document in a data stream
      */
-    BulkWrite toBulkWrite(BulkWrite.FailedShards failedShards, boolean isBulk) {
-        BulkWrite bulk = new BulkWrite(failedShards);
+    BulkWrite toBulkWrite(BulkWrite.FailedShards failedShards, BooleanSupplier isAbandoned, boolean isBulk) {
+        BulkWrite bulk = new BulkWrite(failedShards, isAbandoned);
         for (Item item : items) {
             WriteHeader header = item.header;
             WriteItem writeItem = isBulk ? header.target().adaptBulkItem(header.item()) : header.item();

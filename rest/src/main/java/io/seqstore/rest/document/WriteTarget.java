@@ -20,6 +20,7 @@ import io.seqstore.node.catalog.Templates;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -96,8 +97,10 @@ final class WriteTarget {
     }
 
     /** Blocks until every shard has {@code minimumCopies} started copies, or records a failure after {@code timeout}. */
-    void waitForActiveShards(Catalog catalog, int minimumCopies, Duration timeout) {
-        if (index != null && !catalog.waitForActiveShards(index.name(), minimumCopies, timeout)) {
+    void waitForActiveShards(Catalog catalog, RestRequest request, int minimumCopies, Duration timeout) {
+        if (index != null
+                && !request.waitWhileConnected(
+                        timeout, interval -> catalog.waitForActiveShards(getIndexName(), minimumCopies, interval))) {
             failure = StoreException.ofUnavailableShard(
                     "index [" + index.name() + "] has too few started copies for [wait_for_active_shards]");
         }

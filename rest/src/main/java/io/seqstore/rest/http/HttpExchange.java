@@ -33,6 +33,11 @@ final class HttpExchange {
             "application/vnd.elasticsearch+json",
             "application/vnd.elasticsearch+x-ndjson");
 
+    /** What a waiting handler retains: its channel, exchange, and futures or stack. */
+    private static final int HANDLER_BYTES = 5 * 1024;
+
+    private static final int HEADER_OVERHEAD_BYTES = 128;
+
     final RestRequest request;
     boolean isKeepAlive;
     boolean isContinueExpected;
@@ -93,6 +98,12 @@ final class HttpExchange {
 
     /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
     CompletableFuture<RestResponse> executeRequest() {
+        // The liveness probe never waits, and is answered under any load.
+        int kibibytes = request.getPath().equals("/_health/live") ? 0 : estimateHandlerKibibytes();
+        if (!resources.handlerKibibytes().tryAcquire(kibibytes)) {
+            return CompletableFuture.completedFuture(RestResponse.ofError(StoreException.ofOverload(
+                    "too many requests are in progress, including those of disconnected clients; retry later")));
+        }
         services.statistics().activeRequests.increment();
         // The credential can have been revoked, or have expired, since the headers arrived.
         CompletableFuture<?> authorization =
@@ -104,8 +115,21 @@ final class HttpExchange {
                 : authorization.thenComposeAsync(_ -> decodeAndInvokeHandler(encoding), resources.workers());
         return response.thenCompose(this::formatResponse).handle((result, failure) -> {
             services.statistics().activeRequests.decrement();
+            resources.handlerKibibytes().release(kibibytes);
             return failure == null ? result : RestResponse.ofError(failure);
         });
+    }
+
+    /** The request line is held as sent, as a path and as parameters. */
+    private int estimateHandlerKibibytes() {
+        int byteCount = HANDLER_BYTES + 3 * head.uri().length();
+        for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
+            var header = headers.next();
+            byteCount += HEADER_OVERHEAD_BYTES
+                    + header.getKey().length()
+                    + header.getValue().length();
+        }
+        return Math.ceilDiv(byteCount, 1024);
     }
 
     /** Formatting parses the response, which must not occupy the event loop or shard thread that completed it. */

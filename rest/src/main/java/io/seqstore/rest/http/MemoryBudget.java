@@ -1,13 +1,25 @@
 package io.seqstore.rest.http;
 
 import io.seqstore.common.StoreException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds the heap that one class of HTTP requests holds. Thread-safe. */
+/**
+ * Bounds the heap that one class of HTTP requests holds. Requests reserve in steps, so together they can fill the budget before
+ * any has all that it needs. One at a time may therefore exceed the limit, if it fits beside the requests that are older. Thread-safe.
+ */
 public final class MemoryBudget {
     private final String settingName;
     private final long limitBytes;
-    private final AtomicLong reservedBytes = new AtomicLong();
+
+    /** Oldest first. A refused request becomes the youngest, since it is about to release its memory. */
+    private final SequencedSet<Reservation> reservations = new LinkedHashSet<>();
+
+    private long reservedBytes;
+
+    /** The request that took {@link #reservedBytes} past the limit, while it stays there. */
+    private @Nullable Reservation exceedingReservation;
 
     /** @param settingName the setting of {@code limitBytes}, for error messages */
     public MemoryBudget(String settingName, long limitBytes) {
@@ -15,38 +27,103 @@ public final class MemoryBudget {
         this.limitBytes = limitBytes;
     }
 
-    public long getReservedBytes() {
-        return reservedBytes.get();
+    public synchronized long getReservedBytes() {
+        return reservedBytes;
     }
 
-    /**
-     * Reserves {@code byteCount} for a request that already holds {@code heldBytes}.
-     *
-     * @throws StoreException 413 if the request can never fit, or 429 if it does not fit now
-     */
-    void reserveBytes(long byteCount, long heldBytes) {
-        if (heldBytes + byteCount > limitBytes) {
-            throw new StoreException(
-                    413,
-                    "content_too_long_exception",
-                    "request needs more than " + settingName + "=" + limitBytes + " bytes of memory");
+    Reservation createReservation() {
+        return new Reservation();
+    }
+
+    /** The memory of one request. Its caller serializes the calls. */
+    final class Reservation {
+        private long heldBytes;
+        private long overheadBytes;
+
+        /** @throws StoreException 413 if the request can never fit, or 429 if it does not fit now */
+        void reserveBytes(long byteCount) {
+            long requiredBytes = heldBytes - overheadBytes + byteCount;
+            if (requiredBytes > limitBytes) {
+                throw new StoreException(
+                        413,
+                        "content_too_long_exception",
+                        "request needs more than " + settingName + "=" + limitBytes + " bytes of memory");
+            }
+            acquireBytes(byteCount, requiredBytes);
         }
-        if (reservedBytes.addAndGet(byteCount) > limitBytes) {
-            reservedBytes.addAndGet(-byteCount);
-            throw StoreException.ofOverload(
-                    "requests in flight would exceed " + settingName + "=" + limitBytes + "; retry later");
+
+        /** As {@link #reserveBytes}, for memory that does not count toward the size limit of one request. A negative count releases. */
+        void reserveOverhead(long byteCount) {
+            if (byteCount > 0) {
+                acquireBytes(byteCount, heldBytes - overheadBytes);
+            } else {
+                chargeBytes(byteCount);
+            }
+            overheadBytes += byteCount;
         }
-    }
 
-    long getLimitBytes() {
-        return limitBytes;
-    }
+        private void acquireBytes(long byteCount, long requiredBytes) {
+            synchronized (MemoryBudget.this) {
+                if (reservedBytes + byteCount > limitBytes) {
+                    if (!mayExceedLimit(requiredBytes)) {
+                        revokePriority();
+                        throw StoreException.ofOverload(
+                                "requests in flight would exceed " + settingName + "=" + limitBytes + "; retry later");
+                    }
+                    exceedingReservation = this;
+                }
+                chargeBytes(byteCount);
+            }
+        }
 
-    void chargeBytes(long byteCount) {
-        reservedBytes.addAndGet(byteCount);
-    }
+        private boolean mayExceedLimit(long requiredBytes) {
+            if (heldBytes == 0 || (exceedingReservation != null && !equals(exceedingReservation))) {
+                return false;
+            }
+            long olderBytes = reservations.stream()
+                    .takeWhile(other -> !equals(other))
+                    .mapToLong(other -> other.heldBytes)
+                    .sum();
+            // The second condition bounds the total if refused requests are slow to release their memory.
+            return olderBytes + requiredBytes <= limitBytes && (reservedBytes - heldBytes) / 2 < limitBytes;
+        }
 
-    void releaseBytes(long byteCount) {
-        reservedBytes.addAndGet(-byteCount);
+        private void revokePriority() {
+            if (heldBytes > 0) {
+                reservations.addLast(this);
+            }
+            if (equals(exceedingReservation)) {
+                exceedingReservation = null;
+            }
+        }
+
+        /** Never fails. A negative count releases. */
+        void chargeBytes(long byteCount) {
+            if (byteCount == 0) {
+                return;
+            }
+            synchronized (MemoryBudget.this) {
+                heldBytes += byteCount;
+                reservedBytes += byteCount;
+                if (heldBytes > 0) {
+                    reservations.add(this);
+                } else {
+                    reservations.remove(this);
+                    revokePriority();
+                }
+                if (reservedBytes <= limitBytes) {
+                    exceedingReservation = null;
+                }
+            }
+        }
+
+        void releaseAll() {
+            chargeBytes(-heldBytes);
+            overheadBytes = 0;
+        }
+
+        long getLimitBytes() {
+            return limitBytes;
+        }
     }
 }

@@ -21,6 +21,13 @@ public final class RequestBody {
     private static final PooledByteBufAllocator POOL = new PooledByteBufAllocator(false, 1, 0, 8192, 9, 0, 0, false);
 
     private static final int MIN_POOLED_BYTES = 32 * 1024;
+
+    /** A quarter of a chunk of {@link #POOL}. Larger bodies would leave up to half of each chunk unused. */
+    private static final int MAX_POOLED_BYTES = 1 << 20;
+
+    /** G1's default region size. An array of half that size or more occupies whole regions. */
+    private static final long HEAP_REGION_BYTES =
+            Math.clamp(2 * Long.highestOneBit(Runtime.getRuntime().maxMemory() / 2048 - 1), 1L << 20, 32L << 20);
     /** Content-Length alone allocates nothing: capacity is at most this multiple of the bytes received. */
     private static final int MAX_CAPACITY_FACTOR = 32;
 
@@ -36,16 +43,15 @@ public final class RequestBody {
     }
 
     private final int maxLengthBytes;
-    private MemoryBudget budget;
+    private MemoryBudget.Reservation reservation;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private long declaredLengthBytes;
-    private long reservedBytes;
     private Runnable releaseListener = () -> {};
     private boolean isReleased;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
     public RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
-        this.budget = budget;
+        reservation = budget.createReservation();
         this.maxLengthBytes = maxLengthBytes;
         this.declaredLengthBytes = declaredLengthBytes;
     }
@@ -72,26 +78,31 @@ public final class RequestBody {
     public synchronized void reserveMemory(long byteCount) {
         // Work that outlives its failed request is discarded, and nothing would release its reservation.
         if (!isReleased) {
-            budget.reserveBytes(byteCount, reservedBytes);
-            reservedBytes += byteCount;
+            reservation.reserveBytes(byteCount);
+        }
+    }
+
+    /** As {@link #reserveMemory}, for copies and padding, which cause no 413. A negative {@code byteCount} releases. */
+    public synchronized void reserveOverhead(long byteCount) {
+        if (!isReleased) {
+            reservation.reserveOverhead(byteCount);
         }
     }
 
     /** As {@link #reserveMemory}, for a request that has had an effect and must not fail. An excess refuses other requests. */
     synchronized void chargeMemory(long byteCount) {
         if (!isReleased) {
-            budget.chargeBytes(byteCount);
-            reservedBytes += byteCount;
+            reservation.chargeBytes(byteCount);
         }
     }
 
     public long getMemoryLimitBytes() {
-        return budget.getLimitBytes();
+        return reservation.getLimitBytes();
     }
 
     /** Requires that no memory is reserved yet. */
     void setBudget(MemoryBudget routeBudget) {
-        budget = routeBudget;
+        reservation = routeBudget.createReservation();
     }
 
     void checkLength(long lengthBytes) {
@@ -121,12 +132,19 @@ public final class RequestBody {
                 : Math.min(maxLengthBytes, 2L * buffer.capacity());
         int capacityBytes = (int) Math.max(requiredBytes, preferredBytes);
         reserveMemory(capacityBytes - buffer.capacity());
-        ByteBuf larger = capacityBytes < MIN_POOLED_BYTES
+        reserveOverhead(computePaddingBytes(capacityBytes) - computePaddingBytes(buffer.capacity()));
+        ByteBuf larger = capacityBytes < MIN_POOLED_BYTES || capacityBytes > MAX_POOLED_BYTES
                 ? Unpooled.wrappedBuffer(new byte[capacityBytes]).clear()
                 : POOL.heapBuffer(capacityBytes, capacityBytes);
         larger.writeBytes(buffer);
         buffer.release();
         buffer = larger;
+    }
+
+    private static long computePaddingBytes(int capacityBytes) {
+        return capacityBytes <= MAX_POOLED_BYTES || capacityBytes < HEAP_REGION_BYTES / 2
+                ? 0
+                : HEAP_REGION_BYTES - capacityBytes % HEAP_REGION_BYTES;
     }
 
     /** Replaces the body with its decompressed form, which is subject to the same length limit. */
@@ -163,6 +181,7 @@ public final class RequestBody {
             throw StoreException.ofIllegalArgument("cannot decompress the request body: " + failure);
         }
         chargeMemory(-compressedCapacityBytes);
+        reserveOverhead(-computePaddingBytes(compressedCapacityBytes));
     }
 
     /** HTTP's {@code deflate} is the zlib format (RFC 1950), but some clients send only the raw stream within it. */
@@ -183,9 +202,6 @@ public final class RequestBody {
         isReleased = true;
         buffer.release();
         buffer = Unpooled.EMPTY_BUFFER;
-        if (reservedBytes > 0) {
-            budget.releaseBytes(reservedBytes);
-            reservedBytes = 0;
-        }
+        reservation.releaseAll();
     }
 }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class RestRequest {
     /** The heap that a Jackson tree takes per byte of dense JSON. */
     public static final int TREE_BYTES_PER_JSON_BYTE = 16;
+
+    private static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(500);
 
     private final HttpRequest head;
     private final RequestBody body;
@@ -195,6 +198,27 @@ public final class RestRequest {
     /** Runs {@code listener}, which must not block, if the client disconnects before the response is ready. */
     public void addDisconnectListener(Runnable listener) {
         disconnect.thenRun(listener);
+    }
+
+    public boolean isDisconnected() {
+        return disconnect.isDone();
+    }
+
+    /**
+     * Repeats {@code timedWait}, which blocks for at most its argument, until it returns true. Returns false after {@code timeout},
+     * or once the client has disconnected.
+     */
+    public boolean waitWhileConnected(Duration timeout, Predicate<Duration> timedWait) {
+        long startNanos = System.nanoTime();
+        Duration remaining = timeout;
+        do {
+            if (timedWait.test(
+                    remaining.compareTo(DISCONNECT_CHECK_INTERVAL) < 0 ? remaining : DISCONNECT_CHECK_INTERVAL)) {
+                return true;
+            }
+            remaining = timeout.minusNanos(System.nanoTime() - startNanos);
+        } while (remaining.isPositive() && !isDisconnected());
+        return false;
     }
 
     void notifyDisconnect() {

@@ -1,0 +1,56 @@
+package io.seqstore.rest.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+    private final MemoryBudget budget = new MemoryBudget("http.max_in_flight_bytes", 100);
+
+    @Test
+    void letsExactlyOneOfTheRequestsThatFillTheBudgetFinish() {
+        for (int firstIndex = 0; firstIndex < 5; firstIndex++) {
+            List<RequestBody> bodies = new ArrayList<>(
+                    Stream.generate(() -> startRequest(20)).limit(5).toList());
+            Collections.rotate(bodies, firstIndex);
+            List<RequestBody> admitted = new ArrayList<>(bodies);
+            for (int step = 0; step < 8; step++) {
+                admitted.removeIf(body -> catchThrowable(() -> body.reserveMemory(10)) != null);
+            }
+            assertThat(admitted).hasSize(1);
+            bodies.forEach(RequestBody::release);
+            assertThat(budget.getReservedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void refusesARequestThatDoesNotFitBesideOlderOnes() {
+        startRequest(60);
+        RequestBody younger = startRequest(30);
+        assertThatThrownBy(() -> younger.reserveMemory(20)).hasMessageContaining("retry later");
+    }
+
+    @Test
+    void admitsNoOtherRequestWhileOneExceedsTheLimit() {
+        RequestBody first = startRequest(50);
+        RequestBody second = startRequest(40);
+        second.reserveOverhead(80);
+        assertThatThrownBy(() -> first.reserveOverhead(1)).hasMessageContaining("retry later");
+        assertThatThrownBy(() -> startRequest(1)).hasMessageContaining("retry later");
+        second.reserveOverhead(-80);
+        first.reserveOverhead(50);
+        assertThat(budget.getReservedBytes()).isEqualTo(140);
+    }
+
+    private RequestBody startRequest(long byteCount) {
+        RequestBody body = new RequestBody(budget, 100, 0);
+        body.reserveMemory(byteCount);
+        return body;
+    }
+}

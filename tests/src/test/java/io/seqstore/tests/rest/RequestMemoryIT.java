@@ -1,0 +1,90 @@
+package io.seqstore.tests.rest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that retain more memory than their size suggests, on a node with a small heap. */
+class RequestMemoryIT {
+    private static TestCluster cluster;
+    private static RestChecker checker;
+
+    @BeforeAll
+    static void startNode() throws Exception {
+        cluster = TestCluster.builder(1)
+                .withHeap("256m")
+                .withSetting("http.max_in_flight_bytes", "10mb")
+                .start();
+        checker = new RestChecker(cluster.getClient());
+        checker.sendRequest("PUT /red?wait_for_active_shards=0 {'settings':{'number_of_replicas':2}}");
+    }
+
+    @AfterAll
+    static void stopNode() {
+        cluster.close();
+    }
+
+    @Test
+    void chargesWaitingBulksForTheirShardRequests() {
+        byte[] randomBytes = new byte[675_000];
+        new Random(1).nextBytes(randomBytes);
+        String body = "{\"index\":{}}\n{\"text\":\"" + Base64.getEncoder().encodeToString(randomBytes) + "\"}\n";
+        // The ten bodies fit in the budget, but not together with their compressed copies.
+        List<Integer> statuses = IntStream.range(0, 10)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        10,
+                        _ -> checker.client()
+                                .post("/red/_bulk?timeout=8s", body)
+                                .status()))
+                .toList();
+        assertThat(statuses).containsOnly(429, 503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GET /_cluster/health?wait_for_nodes=9",
+                "POST /red/_doc?wait_for_active_shards=all",
+                "POST /red/_doc?wait_for_active_shards=1"
+            })
+    void endsTheWaitsOfDisconnectedClients(String target) throws IOException {
+        String padding = "x".repeat(16_000);
+        byte[] request = (target + "&timeout=1d&human=" + padding + " HTTP/1.1\r\nHost: localhost\r\nX-Opaque-Id: "
+                        + padding + "\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n{}")
+                .getBytes(UTF_8);
+        URI address = URI.create(checker.client().getBaseUrl());
+        for (int count = 0; count < 6_000; count++) {
+            try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+                socket.setSoTimeout(60_000);
+                socket.getOutputStream().write(request);
+                socket.shutdownOutput();
+                socket.getInputStream().readAllBytes();
+            }
+        }
+        // These are larger than an abandoned request, so they are admitted only after some of those have ended.
+        JsonClient client = checker.client().withHeader("X-Opaque-Id", padding);
+        String query = "?human=" + "x".repeat(16_300);
+        Polling.waitUntil(
+                "reads and writes are admitted",
+                () -> client.get("/" + query).isSuccessful()
+                        && client.post("/green/_doc" + query, "{}").isSuccessful());
+        assertThat(cluster.readLog("node-1")).doesNotContain("OutOfMemoryError");
+    }
+}

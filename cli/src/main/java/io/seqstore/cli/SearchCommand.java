@@ -1,19 +1,24 @@
 package io.seqstore.cli;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.cli.console.Terminal;
 import io.seqstore.client.RestClient;
+import io.seqstore.common.Json;
 import io.seqstore.common.settings.Quantities;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,42 +70,70 @@ final class SearchCommand implements Callable<Integer> {
             description = "Query string, such as 'log.level:ERROR AND timeout'.")
     String queryString = "*";
 
-    private final Map<String, Long> seenTimesByDocument = new HashMap<>();
+    /** The hits since the start of the latest poll. A document that a poll omits has left the window. */
+    private Set<String> seenDocuments = new HashSet<>();
+
     private long newestMillis;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         long lookbackMillis = Quantities.parseDuration(lookback).toMillis();
         try (RestClient client = connection.openClient()) {
-            JsonNode hits = client.requestJson(
-                            "POST",
-                            getSearchPath(),
-                            createBody("desc", Math.max(size, 1)).put("track_total_hits", true))
-                    .required("hits");
+            long windowMillis = 0;
+            if (follow) {
+                // Marks the older matches, which --size excludes, before the search whose hits are printed.
+                searchNewest(client).required("hits").forEach(this::markSeen);
+                windowMillis = newestMillis;
+                pollMatches(client, windowMillis - lookbackMillis, _ -> {});
+            }
+            JsonNode hits = searchNewest(client);
             List<JsonNode> newestHits = hits.required("hits").valueStream().toList();
             newestHits.forEach(this::markSeen);
+            if (newestHits.stream().anyMatch(hit -> getTimeMillis(hit) == Long.MIN_VALUE)) {
+                System.err.println("documents without a date in [" + timeField
+                        + "] have no order and cannot be followed; name the field with --time-field");
+            }
             newestHits.stream().limit(size).toList().reversed().forEach(this::printHit);
             if (!follow) {
-                System.err.println(Math.min(size, newestHits.size()) + " of "
-                        + hits.at("/total/value").asLong() + " matching documents");
+                System.err.println(
+                        Math.min(size, newestHits.size()) + " of " + hits.at("/total/value") + " matching documents");
                 return 0;
             }
-            // The first poll also returns the older matches that --size excluded.
-            long firstPrintedMillis = newestMillis + 1;
             while (!System.out.checkError()) {
-                pollMatches(client, Math.max(0, newestMillis - lookbackMillis), firstPrintedMillis);
-                firstPrintedMillis = 0;
                 Thread.sleep(1000);
+                // The views of one poll differ in age by up to 1 s, so only the next poll has all that precedes its
+                // newest hit.
+                long previousNewestMillis = newestMillis;
+                pollMatches(client, windowMillis - lookbackMillis, this::printHit);
+                windowMillis = previousNewestMillis;
             }
             return 0;
         }
     }
 
-    private void pollMatches(RestClient client, long fromMillis, long firstPrintedMillis) throws IOException {
-        seenTimesByDocument.values().removeIf(timeMillis -> timeMillis < fromMillis);
+    private JsonNode searchNewest(RestClient client) throws IOException {
+        return requestPage(
+                        client,
+                        getSearchPath(),
+                        createBody("desc", Math.max(size, 1)).put("track_total_hits", true))
+                .required("hits");
+    }
+
+    /** Keeps the text of each number in the sources. */
+    private static JsonNode requestPage(RestClient client, String path, ObjectNode body) throws IOException {
+        try (JsonParser parser = Json.MAPPER.createParser(
+                client.requestSuccess("POST", path, body).body())) {
+            parser.nextToken();
+            return Json.readExactTree(parser);
+        }
+    }
+
+    private void pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> newHitConsumer) throws IOException {
+        Set<String> previousDocuments = seenDocuments;
+        seenDocuments = new HashSet<>();
         ObjectNode body = createBody("asc", 1000);
-        addTimeRange(body).put("gte", fromMillis).put("format", "epoch_millis");
-        JsonNode page = client.requestJson("POST", getSearchPath() + "?scroll=1m", body);
+        addTimeRange(body).put("gte", Math.max(0, fromMillis)).put("format", "epoch_millis");
+        JsonNode page = requestPage(client, getSearchPath() + "?scroll=1m", body);
         while (page.has("_scroll_id")) {
             ObjectNode scroll = RestClient.MAPPER
                     .createObjectNode()
@@ -110,24 +143,25 @@ final class SearchCommand implements Callable<Integer> {
                 return;
             }
             for (JsonNode hit : page.at("/hits/hits")) {
-                if (markSeen(hit) && getTimeMillis(hit) >= firstPrintedMillis) {
-                    printHit(hit);
+                if (!previousDocuments.contains(markSeen(hit))) {
+                    newHitConsumer.accept(hit);
                 }
             }
-            page = client.requestJson("POST", "/_search/scroll", scroll.put("scroll", "1m"));
+            page = requestPage(client, "/_search/scroll", scroll.put("scroll", "1m"));
         }
     }
 
-    /** Returns whether the hit is new. A timestamp in the future does not move the window. */
-    private boolean markSeen(JsonNode hit) {
+    /** Returns the key of the document. A timestamp in the future does not move the window. */
+    private String markSeen(JsonNode hit) {
         newestMillis = Math.max(newestMillis, Math.min(getTimeMillis(hit), System.currentTimeMillis()));
-        return seenTimesByDocument.put(
-                        hit.path("_index").asText() + "/" + hit.path("_id").asText(), getTimeMillis(hit))
-                == null;
+        String key = hit.path("_index").asText() + "/" + hit.path("_id").asText() + "/"
+                + hit.path("_routing").asText();
+        seenDocuments.add(key);
+        return key;
     }
 
     private static long getTimeMillis(JsonNode hit) {
-        return hit.at("/sort/0").asLong();
+        return TextNode.valueOf(formatValue(hit.at("/sort/0"))).asLong();
     }
 
     private String getSearchPath() {

@@ -9,7 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "verify", description = "Compare all copies up to the global checkpoint. Exits 1 on a difference.")
+@Command(
+        name = "verify",
+        description =
+                "Compare all copies up to the global checkpoint. Exits 1 on a difference, or if a copy is not in sync.")
 final class VerifyCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -27,9 +30,17 @@ final class VerifyCommand implements Callable<Integer> {
                     System.out.println(shard.toPrettyString());
                 }
             }
-            System.out.println(result.path("shards").size() + " shards compared: "
-                    + (consistent ? "all copies are identical" : "NOT CONSISTENT"));
-            return consistent ? 0 : 1;
+            long omittedCount = client.getJson(
+                            "/_cat/shards/" + RestClient.encodeComponent(index) + "?format=json&h=state")
+                    .valueStream()
+                    .filter(copy -> !copy.path("state").asText().equals("STARTED"))
+                    .count();
+            String verdict = omittedCount == 0
+                    ? "all copies are identical"
+                    : omittedCount + " copies are not in sync, and were NOT COMPARED";
+            System.out.println(
+                    result.path("shards").size() + " shards compared: " + (consistent ? verdict : "NOT CONSISTENT"));
+            return consistent && omittedCount == 0 ? 0 : 1;
         }
     }
 }

@@ -24,6 +24,7 @@ final class CopyWriter implements Closeable {
     private final StableHistory history;
     private SegmentAppender appender;
     private Manifest manifest;
+    private volatile int installCount;
 
     CopyWriter(
             CopyDirectory directory,
@@ -107,10 +108,16 @@ final class CopyWriter implements Closeable {
             List<DataFile> oldFiles = history.getFiles().getFiles();
             appender.close();
             appender = createAppender(files);
+            installCount = getInstallCount() + 1;
             log.loadManifest(manifest);
             guard.getReclaimer().retireFiles(oldFiles, true);
             context.wal.commitThrough(log.appendBaseRecord());
         });
+    }
+
+    /** Returns the number of file copies that have replaced the content. It rises before the new content is readable. */
+    int getInstallCount() {
+        return installCount;
     }
 
     /** The old history can hold acknowledged writes that the new one lacks. */

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * closed or failed copy throws a {@code StoreException} with status 503.
  */
 public interface History {
+    /** The type of the status 503 error of every read after a file copy has replaced this history. */
+    String REPLACED_ERROR_TYPE = "history_replaced_exception";
+
     /** Returns the highest sequence number that is stable and readable, or -1. */
     long getStableCheckpoint();
 

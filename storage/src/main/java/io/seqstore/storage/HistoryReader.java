@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
@@ -9,6 +10,7 @@ import io.seqstore.storage.history.StableHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link History} by running each read of the {@link StableHistory} under the copy's guard. */
@@ -19,8 +21,15 @@ final class HistoryReader implements History {
     private final LoggedState log;
     private final StableHistory history;
     private final CopyCompactor compactor;
+    private final BooleanSupplier isReplaced;
 
-    HistoryReader(CopyGuard guard, LoggedState log, StableHistory history, CopyCompactor compactor) {
+    HistoryReader(
+            CopyGuard guard,
+            LoggedState log,
+            StableHistory history,
+            CopyCompactor compactor,
+            BooleanSupplier isReplaced) {
+        this.isReplaced = isReplaced;
         this.guard = guard;
         this.log = log;
         this.history = history;
@@ -49,7 +58,7 @@ final class HistoryReader implements History {
 
     @Override
     public List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
-        return guard.callGuarded(() -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
+        return callRead(() -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
     }
 
     @Override
@@ -59,7 +68,7 @@ final class HistoryReader implements History {
 
     @Override
     public List<@Nullable StoredOperation> readOperations(long[] seqNos) {
-        return guard.callGuarded(() -> {
+        return callRead(() -> {
             List<@Nullable StoredOperation> operations = new ArrayList<>(seqNos.length);
             SourceReader reader = new SourceReader();
             Batch batch = null;
@@ -83,7 +92,7 @@ final class HistoryReader implements History {
 
     @Override
     public long findLatestSeqNo(String id) {
-        return guard.callGuarded(() -> Optional.ofNullable(history.findVersion(id)))
+        return callRead(() -> Optional.ofNullable(history.findVersion(id)))
                 .map(DocumentVersion::seqNo)
                 .orElse(Operation.NO_SEQ_NO);
     }
@@ -101,5 +110,15 @@ final class HistoryReader implements History {
     @Override
     public byte[] getDerivedSummary() {
         return history.getFiles().derivedSummary();
+    }
+
+    /** The check follows the read, so no result comes from a later history, where a sequence number can name another operation. */
+    private <T> T callRead(CopyGuard.IoSupplier<T> read) {
+        T result = guard.callGuarded(read);
+        if (isReplaced.getAsBoolean()) {
+            throw new StoreException(
+                    503, REPLACED_ERROR_TYPE, "a file copy has replaced the local copy of shard " + log.getShardId());
+        }
+        return result;
     }
 }

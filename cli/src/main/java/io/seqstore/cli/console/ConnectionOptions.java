@@ -2,11 +2,13 @@ package io.seqstore.cli.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.Unpooled;
 import io.seqstore.client.ClientCredentials;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -39,9 +41,18 @@ public final class ConnectionOptions {
     @Nullable
     Path caCertificate;
 
-    /** Returns a client for the first URL. */
+    /** Returns a client for the first URL whose node answers, or else for the last. */
     public RestClient openClient() throws IOException {
-        return new RestClient(urls.getFirst(), createCredentials());
+        for (URI url : urls.subList(0, urls.size() - 1)) {
+            RestClient client = new RestClient(url, createCredentials());
+            try {
+                client.sendRequest("GET", "/_health/live", Unpooled.EMPTY_BUFFER, false, Duration.ofSeconds(5));
+                return client;
+            } catch (IOException _) {
+                client.close();
+            }
+        }
+        return new RestClient(urls.getLast(), createCredentials());
     }
 
     /** Returns a client for each URL. Their connections end with the process. */

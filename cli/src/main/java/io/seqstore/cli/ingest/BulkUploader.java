@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Sends documents in concurrent bulks. Each has an id that is unique to this run, so a resent bulk stores no duplicate. */
@@ -34,6 +35,10 @@ final class BulkUploader {
     private final String idPrefix = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     private final Semaphore permits = new Semaphore(CONCURRENT_BULK_COUNT);
     private final AtomicInteger nextClientIndex = new AtomicInteger();
+
+    /** The items of the bulks whose every item was stored or reported as rejected. */
+    private final AtomicLong completedCount = new AtomicLong();
+
     private volatile @Nullable IOException failure;
     private List<Item> items = new ArrayList<>();
     private int characterCount;
@@ -68,6 +73,7 @@ final class BulkUploader {
         Thread.startVirtualThread(() -> {
             try {
                 sendWithRetries(new ArrayList<>(bulk));
+                completedCount.addAndGet(bulk.size());
             } catch (IOException | InterruptedException | RuntimeException e) {
                 failure = new IOException(
                         "cannot store the lines from " + bulk.getFirst().line.location() + ": " + e.getMessage(), e);
@@ -82,6 +88,11 @@ final class BulkUploader {
         permits.acquireUninterruptibly(CONCURRENT_BULK_COUNT);
         permits.release(CONCURRENT_BULK_COUNT);
         throwIfFailed();
+        // An Error, such as OutOfMemoryError, ends the thread of a bulk without a recorded failure.
+        long missingCount = nextItemNumber - completedCount.get();
+        if (missingCount > 0) {
+            throw new IOException(missingCount + " lines may not have been stored, because of the errors above");
+        }
     }
 
     void throwIfFailed() throws IOException {
@@ -148,7 +159,8 @@ final class BulkUploader {
         String retryReason = "";
         for (int index = 0; index < sent.size(); index++) {
             ItemResult result = results.get(index);
-            if (result.isAcknowledged() || result.status() == 409) {
+            if (result.isAcknowledged()
+                    || String.valueOf(result.error()).startsWith("version_conflict_engine_exception")) {
                 progress.storedCount.increment();
             } else if (isRetryable(result.status())) {
                 remaining.add(sent.get(index));

@@ -16,15 +16,15 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the lines of one file into documents: a JSON object stays as it is, and any other line becomes a {@code message}. */
 final class LogFileReader {
-    /** A noncharacter that the decoder substitutes for bytes that are invalid in the encoding. */
-    private static final String INVALID_BYTES = "\uFFFF";
+    /** An unpaired surrogate, which the decoder substitutes for invalid bytes and never yields for valid ones. */
+    private static final char INVALID_BYTES = Character.MAX_LOW_SURROGATE;
 
     private static final int MAX_LINE_LENGTH = 16 << 20;
     private static final Pattern DEFAULT_TIMESTAMP = Pattern.compile("\\d+|\\d{4}-\\d\\d-\\d\\d(T.*)?");
@@ -58,9 +58,18 @@ final class LogFileReader {
         buffered.mark(2);
         boolean gzipped = Arrays.equals(buffered.readNBytes(2), new byte[] {0x1F, (byte) 0x8B});
         buffered.reset();
+        // Unlike the decoder of the JDK, this one fails if a member is followed by anything but another member.
         BOMInputStream text = BOMInputStream.builder()
-                .setInputStream(gzipped ? new GZIPInputStream(buffered, 1 << 16) : buffered)
-                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .setInputStream(
+                        gzipped
+                                ? new GzipCompressorInputStream(buffered, /* decompressConcatenated= */ true)
+                                : buffered)
+                .setByteOrderMarks(
+                        ByteOrderMark.UTF_8,
+                        ByteOrderMark.UTF_16LE,
+                        ByteOrderMark.UTF_16BE,
+                        ByteOrderMark.UTF_32LE,
+                        ByteOrderMark.UTF_32BE)
                 .get();
         this.charset = text.hasBOM() ? Charset.forName(text.getBOMCharsetName()) : defaultCharset;
         this.reader = new BufferedReader(
@@ -70,7 +79,7 @@ final class LogFileReader {
                                 charset.newDecoder()
                                         .onMalformedInput(CodingErrorAction.REPLACE)
                                         .onUnmappableCharacter(CodingErrorAction.REPLACE)
-                                        .replaceWith(INVALID_BYTES)),
+                                        .replaceWith(String.valueOf(INVALID_BYTES))),
                         MAX_LINE_LENGTH + 1),
                 1 << 16);
         this.fileName = fileName;
@@ -108,7 +117,7 @@ final class LogFileReader {
             checkFirstLine(stripped);
         }
         foundContent = true;
-        if (line.contains(INVALID_BYTES)) {
+        if (line.codePoints().anyMatch(codePoint -> codePoint == INVALID_BYTES)) {
             progress.rejectLine(
                     location, "the line is not valid " + charset + "; name the file's encoding with --encoding");
             return null;

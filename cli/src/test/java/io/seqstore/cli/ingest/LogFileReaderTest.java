@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,42 @@ class LogFileReaderTest {
         for (byte[] content :
                 List.of(text.getBytes(UTF_8), text.getBytes(StandardCharsets.UTF_16LE), gzipped.toByteArray())) {
             assertThat(readDocuments(content, LineFormat.AUTO)).containsExactly("{\"a\":\"é\"}", "{\"b\":2}");
+        }
+    }
+
+    @Test
+    void bytesAfterAGzipMemberAreNotIgnored() throws IOException {
+        ByteArrayOutputStream gzipped = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(gzipped)) {
+            output.write("{}\n".getBytes(UTF_8));
+        }
+        byte[] member = gzipped.toByteArray();
+        for (byte[] suffix : List.of("{}\n".getBytes(UTF_8), Arrays.copyOf(member, 5))) {
+            gzipped.reset();
+            gzipped.write(member);
+            gzipped.write(suffix);
+            assertThatThrownBy(() -> readDocuments(gzipped.toByteArray(), LineFormat.AUTO))
+                    .isInstanceOf(IOException.class);
+        }
+        gzipped.reset();
+        gzipped.write(member);
+        gzipped.write(member);
+        assertThat(readDocuments(gzipped.toByteArray(), LineFormat.AUTO)).hasSize(2);
+    }
+
+    @Test
+    void everyValidCharacterIsStored() throws IOException {
+        String json = "{\"a\":\"\uFFFF\uD83C\uDFFF\"}";
+        assertThat(readDocuments(json.getBytes(UTF_8), LineFormat.AUTO)).containsExactly(json);
+    }
+
+    @Test
+    void utf32ByteOrderMarkIsHonored() throws IOException {
+        for (var charset : List.of(StandardCharsets.UTF_32LE, StandardCharsets.UTF_32BE)) {
+            assertThat(readDocuments("\uFEFFline\n".getBytes(charset), LineFormat.TEXT))
+                    .singleElement()
+                    .asString()
+                    .contains("\"message\":\"line\"");
         }
     }
 

@@ -50,7 +50,7 @@ public final class FieldCatalogs {
         CachedCatalog cached = CATALOGS.getIfPresent(index);
         if (cached == null || cached.entry != entry) {
             DynamicFields fields = entry == null || entry.omitted() == null
-                    ? readRestoredFields(index)
+                    ? readRestoredFields(index, getMapping(index, 0))
                     : FieldEntries.readFields(metadata, entry);
             cached = new CachedCatalog(entry, createCatalog(index, fields));
             CATALOGS.put(index, cached);
@@ -82,9 +82,18 @@ public final class FieldCatalogs {
         return entry != null && entry.upgrading();
     }
 
-    private static DynamicFields readRestoredFields(IndexMetadata index) {
+    /** Returns a transaction that stores the dynamic fields of a snapshot's mapping, or none if the index has them. */
+    public static List<MetadataChange> planRestore(
+            ClusterMetadata metadata, IndexMetadata index, String restorableJson) {
+        return getCatalog(metadata, index).getDynamicFields().getFields().isEmpty()
+                ? FieldEntries.planUpdate(
+                        metadata, index.indexId(), readRestoredFields(index, Mapping.parse(restorableJson)))
+                : List.of();
+    }
+
+    private static DynamicFields readRestoredFields(IndexMetadata index, Mapping restoredMapping) {
         DynamicFieldsBuilder fields = new DynamicFieldsBuilder(createCatalog(index, DynamicFields.EMPTY));
-        getMapping(index, 0).getRestoredFields().forEach(fields::addRecordedField);
+        restoredMapping.getRestoredFields().forEach(fields::addRecordedField);
         return fields.build();
     }
 

@@ -26,6 +26,7 @@ import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitOrder;
 import io.seqstore.search.query.sort.SortKey;
 import io.seqstore.search.query.sort.SortValueWriter;
+import io.seqstore.storage.History;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,21 @@ public final class DistributedSearch implements AutoCloseable {
 
     /** Returns the result, or the next page of a scroll. After a failed page, the next call repeats it. */
     public SearchResult executePage(SearchTask task) throws IOException, InterruptedException {
+        try {
+            return executePhases(task);
+        } catch (StoreException failure) {
+            StoreException cause = failure instanceof FetchFailedException
+                    ? StoreException.from(requireNonNull(failure.getCause()))
+                    : failure;
+            boolean readsOpenViews = scrollTotalHits >= 0 || request.pointInTime() != null;
+            // No retry can succeed on such a view.
+            throw readsOpenViews && cause.getType().equals(History.REPLACED_ERROR_TYPE)
+                    ? new StoreException(404, "search_context_missing_exception", cause.getReason())
+                    : failure;
+        }
+    }
+
+    private SearchResult executePhases(SearchTask task) throws IOException, InterruptedException {
         SearchSource source = SearchSource.parse(request.body(), nowMillis);
         validateSource(source);
         SearchResult result = new SearchResult(source, request.indices(), positions, new QueryResult(source), task);

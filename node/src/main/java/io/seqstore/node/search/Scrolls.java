@@ -112,7 +112,10 @@ public final class Scrolls {
     public List<String> listIndexNames(String scrollId) {
         ScrollId id = ScrollId.parse(scrollId);
         if (!peers.isReachable(id.coordinatorName())) {
-            throw SearchContexts.createMissingError(scrollId);
+            throw peers.getMetadata().findNode(id.coordinatorName()) == null
+                    ? SearchContexts.createMissingError(scrollId)
+                    : StoreException.ofUnavailableShard(
+                            "node [" + id.coordinatorName() + "], which holds the scroll, is absent");
         }
         return SearchMessage.LIST_SCROLL_INDICES
                 .sendRequest(peers, id.coordinatorName(), new WireWriter().writeString(id.key()), CONTROL_TIMEOUT)

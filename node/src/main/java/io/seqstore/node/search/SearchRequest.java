@@ -64,4 +64,10 @@ public record SearchRequest(
         }
         return shards;
     }
+
+    /** Returns whether this request reads every index of {@code other}. */
+    boolean coversIndices(SearchRequest other) {
+        Set<Long> indexIds = indices.stream().map(IndexMetadata::indexId).collect(Collectors.toSet());
+        return other.indices.stream().allMatch(index -> indexIds.contains(index.indexId()));
+    }
 }

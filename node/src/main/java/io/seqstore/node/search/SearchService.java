@@ -78,7 +78,8 @@ public final class SearchService implements AutoCloseable {
                 new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
         scrolls = new Scrolls(peers, this::createTask, maxScrollCount);
         LocalViews views = new LocalViews(peers::getMetadata, copies, indexing);
-        ViewRenewer renewer = new ViewRenewer(views, System::nanoTime, new CoalescingTimer(timer));
+        ViewRenewer renewer =
+                new ViewRenewer(views, System::nanoTime, System::currentTimeMillis, new CoalescingTimer(timer));
         fieldTypes = indexing.getFieldTypes();
         refresher = new Refresher(peers, renewer);
         copies.addListener(new LocalCopyListener() {
@@ -113,7 +114,7 @@ public final class SearchService implements AutoCloseable {
      * Runs a search, or opens a scroll and returns its first page. Blocks.
      *
      * @param requestFactory resolves the indices for each attempt. If one is deleted during an attempt, the search starts
-     *     again, because an alias may now name others. The last attempt skips a deleted index.
+     *     again, because an alias may now name others. The last attempt skips a deleted index, unless another has replaced it.
      */
     public SearchResult executeSearch(Supplier<SearchRequest> requestFactory, SearchTask task)
             throws IOException, InterruptedException {
@@ -124,7 +125,12 @@ public final class SearchService implements AutoCloseable {
             String scrollId = null;
             try {
                 SearchResult result = search.executePage(task);
-                if (isLastAttempt || search.countDeletedIndices() == 0) {
+                boolean hasDeletedIndex = search.countDeletedIndices() > 0;
+                if (hasDeletedIndex && isLastAttempt && !request.coversIndices(requestFactory.get())) {
+                    throw StoreException.ofUnavailableShard("the indices were replaced during each of "
+                            + MAX_ATTEMPT_COUNT + " attempts of the search");
+                }
+                if (isLastAttempt || !hasDeletedIndex) {
                     scrollId = registerIfScroll(search, request);
                     result.scrollId = scrollId;
                     return result;

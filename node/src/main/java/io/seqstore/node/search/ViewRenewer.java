@@ -46,14 +46,19 @@ final class ViewRenewer {
         void scheduleAction(Runnable action, long delayNanos, long slackNanos);
     }
 
-    private record Renewal(long startNanos, CompletableFuture<Long> coveredSeqNo) {}
+    private record Renewal(long startNanos, long startMillis, CompletableFuture<Long> coveredSeqNo) {}
 
     private final Copies copies;
     private final LongSupplier nanoClock;
+
+    /** The monotonic clock stops while the machine is suspended, so a barrier also expires by this one. */
+    private final LongSupplier wallClock;
+
     private final Timer timer;
     private final Map<ShardId, ShardState> states = new ConcurrentHashMap<>();
 
-    ViewRenewer(Copies copies, LongSupplier nanoClock, Timer timer) {
+    ViewRenewer(Copies copies, LongSupplier nanoClock, LongSupplier wallClock, Timer timer) {
+        this.wallClock = wallClock;
         this.nanoClock = nanoClock;
         this.copies = copies;
         this.timer = timer;
@@ -101,7 +106,10 @@ final class ViewRenewer {
             synchronized (this) {
                 lastSearchNanos = nanoClock.getAsLong();
                 for (Renewal candidate : Arrays.asList(latestCompleted, latestStarted)) {
-                    if (candidate != null && lastSearchNanos - candidate.startNanos < maxAgeNanos) {
+                    if (candidate != null
+                            && lastSearchNanos - candidate.startNanos < maxAgeNanos
+                            && TimeUnit.MILLISECONDS.toNanos(wallClock.getAsLong() - candidate.startMillis)
+                                    < maxAgeNanos) {
                         return candidate.coveredSeqNo;
                     }
                 }
@@ -112,7 +120,7 @@ final class ViewRenewer {
         }
 
         private Renewal createRenewal() {
-            latestStarted = new Renewal(nanoClock.getAsLong(), new CompletableFuture<>());
+            latestStarted = new Renewal(nanoClock.getAsLong(), wallClock.getAsLong(), new CompletableFuture<>());
             return latestStarted;
         }
 

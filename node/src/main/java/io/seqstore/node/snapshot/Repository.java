@@ -1,7 +1,10 @@
 package io.seqstore.node.snapshot;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FileLookups;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
@@ -20,14 +23,19 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +44,8 @@ public final class Repository {
     private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
     private static final Pattern VALID_NAME = Pattern.compile("[a-z0-9][a-z0-9_.+-]{0,199}");
     private static final String SNAPSHOT_SUFFIX = ".snapshot";
+    private static final String ID_FILE_NAME = "repository.id";
+    private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(30);
     private static final Disk DISK = new LocalDisk();
 
     /** All listings of a process together hold one description. */
@@ -62,6 +72,59 @@ public final class Repository {
                 400, "repository_exception", "location [" + location + "] is not within path.repo=" + allowedRoots);
     }
 
+    /** Creates the directories. Returns false if they exist, in which case the location may be read-only. */
+    boolean createDirectories() throws IOException {
+        return callBlocking(() -> {
+            boolean isNew = !FileLookups.exists(getSnapshotDirectory());
+            if (isNew) {
+                DISK.createDirectories(getSnapshotDirectory());
+            }
+            return isNew;
+        });
+    }
+
+    /** Returns the random id that tells this directory from another at the same path, and creates it if there is none. */
+    String initializeId() throws IOException {
+        return callBlocking(() -> {
+            if (findId() == null) {
+                try (var _ = acquireLock()) {
+                    String id = Objects.requireNonNullElse(
+                            findId(), UUID.randomUUID().toString());
+                    DISK.writeAtomically(directory.resolve(ID_FILE_NAME), id.getBytes(UTF_8));
+                }
+            }
+            return Objects.requireNonNull(findId());
+        });
+    }
+
+    /** Fails unless the repository exists and has {@code expectedId}, if that is known: a mount point without its share has neither. */
+    void verifyId(@Nullable String expectedId) throws IOException {
+        if (!RepositoryThreads.callAction(
+                directory,
+                VERIFICATION_TIMEOUT,
+                () -> FileLookups.exists(getSnapshotDirectory())
+                        && (expectedId == null || expectedId.equals(findId())))) {
+            throw new StoreException(
+                    500,
+                    "repository_verification_exception",
+                    "location [" + directory
+                            + "] is not the registered repository; mount it on every node, or unregister the repository and register it again");
+        }
+    }
+
+    boolean hasId() throws IOException {
+        return callBlocking(() -> findId() != null);
+    }
+
+    private @Nullable String findId() throws IOException {
+        Path file = directory.resolve(ID_FILE_NAME);
+        return FileLookups.exists(file) ? Files.readString(file) : null;
+    }
+
+    private <T> T callBlocking(Callable<T> action) throws IOException {
+        return RepositoryThreads.callAction(directory, ShardTasks.TASK_TIMEOUT, action);
+    }
+
     static String validateName(String name) {
         if (!VALID_NAME.matcher(name).matches()) {
             throw new StoreException(
@@ -79,8 +142,9 @@ public final class Repository {
             try {
                 if (nameFilter.test(name)) {
                     synchronized (LISTING_LOCK) {
-                        Snapshot snapshot = readSnapshotFile(name);
-                        consumer.accept(isInProgress(snapshot) ? checkCoordinator(snapshot) : snapshot);
+                        Snapshot snapshot = readListedSnapshot(name);
+                        consumer.accept(
+                                isInProgress(snapshot) ? callBlocking(() -> checkCoordinator(snapshot)) : snapshot);
                     }
                 }
             } catch (NoSuchFileException deleted) {
@@ -89,16 +153,12 @@ public final class Repository {
         }
     }
 
-    /** Returns the names in alphabetical order. Only a directory that the file system reports as absent counts as empty. */
+    /** Returns the names in alphabetical order. */
     public List<String> listSnapshotNames() throws IOException {
-        try {
-            return DISK.listNames(getSnapshotDirectory()).stream()
-                    .filter(fileName -> fileName.endsWith(SNAPSHOT_SUFFIX))
-                    .map(fileName -> fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length()))
-                    .toList();
-        } catch (NoSuchFileException absent) {
-            return List.of();
-        }
+        return callBlocking(() -> DISK.listNames(getSnapshotDirectory())).stream()
+                .filter(fileName -> fileName.endsWith(SNAPSHOT_SUFFIX))
+                .map(fileName -> fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length()))
+                .toList();
     }
 
     private Snapshot checkCoordinator(Snapshot inProgress) throws IOException {
@@ -121,59 +181,108 @@ public final class Repository {
      * @param restoredUuids the snapshots that are being restored
      */
     void deleteSnapshot(String name, Set<String> restoredUuids) throws IOException {
-        try (var _ = acquireLock()) {
-            List<String> otherNames = new ArrayList<>(listSnapshotNames());
-            if (!otherNames.remove(validateName(name))) {
-                throw createMissingError(name);
+        callBlocking(() -> {
+            try (var _ = acquireLock()) {
+                List<String> otherNames = new ArrayList<>(listSnapshotNames());
+                if (!otherNames.remove(validateName(name))) {
+                    throw createMissingError(name);
+                }
+                if (!restoredUuids.isEmpty()
+                        && restoredUuids.contains(readSnapshot(name).uuid())) {
+                    throw new StoreException(
+                            503,
+                            "concurrent_snapshot_execution_exception",
+                            "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
+                }
+                Files.delete(resolveSnapshot(name));
+                DISK.syncDirectory(getSnapshotDirectory());
+                return deleteUnusedIncrements(otherNames);
             }
-            if (!restoredUuids.isEmpty()
-                    && restoredUuids.contains(readSnapshot(name).uuid())) {
-                throw new StoreException(
-                        503,
-                        "concurrent_snapshot_execution_exception",
-                        "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
+        });
+    }
+
+    /** Marks {@code snapshot} as failed, after freeing its space: a full repository could not store the description. The caller holds the lock. */
+    void recordFailure(Snapshot snapshot, String reason) throws IOException {
+        List<String> otherNames = new ArrayList<>(listSnapshotNames());
+        if (otherNames.remove(snapshot.name())) {
+            try {
+                callBlocking(() -> deleteUnusedIncrements(otherNames));
+            } finally {
+                writeSnapshot(snapshot.withFailure(reason));
             }
-            Files.delete(resolveSnapshot(name));
-            DISK.syncDirectory(getSnapshotDirectory());
-            Set<Path> neededFiles = new HashSet<>();
-            for (String otherName : otherNames) {
-                readSnapshotFile(otherName)
+        }
+    }
+
+    /** Returns false, and deletes nothing, if one of {@code snapshotNames} has a corrupt description. */
+    private boolean deleteUnusedIncrements(List<String> snapshotNames) throws IOException {
+        Set<Path> neededFiles = new HashSet<>();
+        try {
+            for (String name : snapshotNames) {
+                readSnapshotFile(name)
                         .listIncrements()
                         .forEach(increment -> neededFiles.add(resolveIncrement(increment.fileId())));
             }
-            for (String fileName : DISK.listNames(getIncrementDirectory())) {
-                Path file = getIncrementDirectory().resolve(fileName);
-                if (fileName.endsWith(IncrementFile.SUFFIX) && !neededFiles.contains(file)) {
-                    Files.delete(file);
-                }
+        } catch (CorruptDataException failure) {
+            LOGGER.warn("no data file of {} is deleted: {}", directory, failure.getReason());
+            return false;
+        }
+        for (String fileName : DISK.listNames(getIncrementDirectory())) {
+            Path file = getIncrementDirectory().resolve(fileName);
+            if (fileName.endsWith(IncrementFile.SUFFIX) && !neededFiles.contains(file)) {
+                Files.deleteIfExists(file);
             }
         }
+        return true;
     }
 
     /** Excludes other snapshots and deletions, on any node. The lock ends with its process. */
     DirectoryLock acquireLock() throws IOException {
-        DISK.createDirectories(getSnapshotDirectory());
-        DISK.createDirectories(getIncrementDirectory());
-        synchronized (Repository.class) {
-            DirectoryLock lock = DirectoryLock.tryAcquire(directory);
-            if (lock == null) {
-                throw new StoreException(
-                        503,
-                        "concurrent_snapshot_execution_exception",
-                        "a snapshot or a deletion is running in " + directory);
+        return callBlocking(() -> {
+            verifyId(null);
+            DISK.createDirectories(getIncrementDirectory());
+            synchronized (Repository.class) {
+                DirectoryLock lock = DirectoryLock.tryAcquire(directory);
+                if (lock == null) {
+                    throw new StoreException(
+                            503,
+                            "concurrent_snapshot_execution_exception",
+                            "a snapshot or a deletion is running in " + directory);
+                }
+                return lock;
             }
-            return lock;
-        }
+        });
     }
 
     /** The caller holds the lock, so a snapshot that is still marked as in progress has failed. */
     Snapshot readEndedSnapshot(String name) throws IOException {
-        Snapshot snapshot = readSnapshotFile(name);
+        Snapshot snapshot = readListedSnapshot(name);
         if (isInProgress(snapshot)) {
             snapshot = snapshot.withFailure("the coordinating node stopped");
-            writeSnapshot(snapshot);
+            try {
+                writeSnapshot(snapshot);
+            } catch (IOException failure) {
+                // The next reader draws the same conclusion.
+                LOGGER.warn("cannot mark snapshot [{}] as failed: {}", name, failure.toString());
+            }
         }
         return snapshot;
+    }
+
+    /** Reports a corrupt description as a failed snapshot, so that the others stay usable. */
+    private Snapshot readListedSnapshot(String name) throws IOException {
+        try {
+            return readSnapshotFile(name);
+        } catch (CorruptDataException failure) {
+            return new Snapshot(
+                    name,
+                    "",
+                    "",
+                    0,
+                    new Snapshot.Outcome(Snapshot.State.FAILED, 0, 0, failure.getReason()),
+                    List.of(),
+                    Map.of(),
+                    Map.of());
+        }
     }
 
     public Snapshot readSnapshot(String name) throws IOException {
@@ -185,7 +294,7 @@ public final class Repository {
     }
 
     private Snapshot readSnapshotFile(String name) throws IOException {
-        WireReader reader = FileFormat.SNAPSHOT.readFile(DISK, resolveSnapshot(name));
+        WireReader reader = callBlocking(() -> FileFormat.SNAPSHOT.readFile(DISK, resolveSnapshot(name)));
         byte[] uncompressedJson = reader.readByteArray();
         try (InputStream json = reader.hasRemaining()
                 ? new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(reader.readByteArray()))
@@ -200,21 +309,26 @@ public final class Repository {
         try (OutputStream json = new ZstdOutputStreamNoFinalizer(compressed)) {
             Json.MAPPER.writeValue(json, snapshot);
         }
-        FileFormat.SNAPSHOT.writeFile(
-                DISK,
-                resolveSnapshot(snapshot.name()),
-                writer -> writer.writeByteArray(new byte[0]).writeByteArray(compressed.toByteArray()));
+        callBlocking(() -> {
+            FileFormat.SNAPSHOT.writeFile(
+                    DISK,
+                    resolveSnapshot(snapshot.name()),
+                    writer -> writer.writeByteArray(new byte[0]).writeByteArray(compressed.toByteArray()));
+            return snapshot;
+        });
     }
 
     /** Returns whether this node sees every file of {@code shard} at its full size.  */
     boolean containsFiles(Snapshot.Shard shard) throws IOException {
-        for (Snapshot.Increment increment : shard.increments()) {
-            BasicFileAttributes attributes = FileLookups.findAttributes(resolveIncrement(increment.fileId()));
-            if (attributes == null || attributes.size() != increment.sizeBytes()) {
-                return false;
+        return callBlocking(() -> {
+            for (Snapshot.Increment increment : shard.increments()) {
+                BasicFileAttributes attributes = FileLookups.findAttributes(resolveIncrement(increment.fileId()));
+                if (attributes == null || attributes.size() != increment.sizeBytes()) {
+                    return false;
+                }
             }
-        }
-        return true;
+            return true;
+        });
     }
 
     String getLocation() {

@@ -1,25 +1,34 @@
 package io.seqstore.node.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata that a restore creates.
@@ -28,11 +37,17 @@ import java.util.TreeMap;
  */
 public record RestorePlan(
         Snapshot snapshot, Map<String, String> targetNames, boolean includeAliases, boolean includeGlobalState) {
-    /** Half of what a controller accepts, which leaves room for groups and global state. */
+    /** Half of what a controller accepts, which leaves room for data streams. */
     private static final int MAX_TRANSACTION_BYTES = 2 << 20;
 
     /** For the name and settings of an index. */
     private static final int INDEX_OVERHEAD_BYTES = 1024;
+
+    /** By snapshot UUID. An entry exists while some indices of that snapshot are complete and others are not. */
+    private static final EntryType<Progress> PROGRESS = new EntryType<>("restore_progress", Progress.class);
+
+    /** @param sourcesByIndexId the value that {@link IndexSettings#RESTORE_SOURCE_KEY} had on each complete index */
+    record Progress(Map<Long, String> sourcesByIndexId) {}
 
     public RestorePlan {
         if (snapshot.outcome().state() != Snapshot.State.SUCCESS) {
@@ -69,29 +84,131 @@ public record RestorePlan(
     }
 
     /**
-     * Plans the indices that do not exist yet, as far as their mappings fit one transaction. Returns true if that is all of
-     * them, in which case it also plans the aliases, data streams and global state.
+     * Plans the indices that do not exist yet, with their aliases, as far as they fit one transaction. Returns true if that is
+     * all of them, in which case it also plans the data streams.
      */
     boolean addChanges(IndexPlanner planner) {
+        ClusterMetadata metadata = planner.getMetadata();
         Map<String, Snapshot.Index> missingIndices = selectIndices();
-        missingIndices.entrySet().removeIf(entry -> isCreated(planner.getMetadata(), entry.getKey(), entry.getValue()));
+        boolean isResumed =
+                missingIndices.keySet().stream().map(metadata::findIndex).anyMatch(this::isIncomplete);
+        Map<Long, String> completeSources = isResumed ? getCompleteSources(metadata) : Map.of();
+        missingIndices
+                .entrySet()
+                .removeIf(entry -> isCreated(metadata, entry.getKey(), entry.getValue(), completeSources));
+        List<String> aliases = listAliasNames();
+        Set<String> countedAliases = new HashSet<>();
         long plannedBytes = 0;
         for (Map.Entry<String, Snapshot.Index> entry : missingIndices.entrySet()) {
-            int indexBytes =
-                    INDEX_OVERHEAD_BYTES + entry.getValue().mappingJson().getBytes(UTF_8).length;
+            Snapshot.Index index = entry.getValue();
+            long indexBytes =
+                    INDEX_OVERHEAD_BYTES + (long) getInitialMapping(index).getBytes(UTF_8).length;
+            Map<String, IndexGroup.Member> membersByAlias = new TreeMap<>();
+            for (String alias : entry.getKey().equals(index.name()) ? aliases : List.<String>of()) {
+                IndexGroup group = requireNonNull(snapshot.groups().get(alias));
+                IndexGroup.Member member = group.findMember(index.name());
+                if (member != null) {
+                    membersByAlias.put(alias, member);
+                    indexBytes += countedAliases.add(alias)
+                            ? Json.MAPPER.valueToTree(group).toString().getBytes(UTF_8).length
+                            : 0;
+                }
+            }
             if (plannedBytes > 0 && plannedBytes + indexBytes > MAX_TRANSACTION_BYTES) {
                 return false;
             }
             plannedBytes += indexBytes;
-            addIndex(planner, entry.getKey(), entry.getValue());
+            addIndex(planner, entry.getKey(), index);
+            membersByAlias.forEach((alias, member) -> planner.addAlias(alias, index.name(), member.toOptions()));
         }
-        snapshot.groups().forEach((name, group) -> addGroup(planner, name, group));
-        if (includeGlobalState) {
-            snapshot.globalEntries()
-                    .forEach((kind, entries) -> entries.forEach((name, json) -> planner.addChange(
-                            new MetadataChange.PutEntry(kind, name, json, MetadataEntry.ANY_VERSION))));
+        if (!missingIndices.isEmpty()) {
+            snapshot.groups().forEach((name, group) -> addDataStream(planner, name, group));
         }
         return true;
+    }
+
+    /** Returns the transactions that restore the templates and policies, if the request includes them. */
+    List<List<MetadataChange>> planGlobalState() {
+        List<List<MetadataChange>> transactions = new ArrayList<>();
+        if (!includeGlobalState) {
+            return transactions;
+        }
+        long plannedBytes = MAX_TRANSACTION_BYTES;
+        for (EntryType<?> type : SnapshotService.GLOBAL_ENTRY_TYPES) {
+            for (var entry : snapshot.globalEntries()
+                    .getOrDefault(type.getKind(), Map.of())
+                    .entrySet()) {
+                int entryBytes = INDEX_OVERHEAD_BYTES + entry.getValue().getBytes(UTF_8).length;
+                if (plannedBytes + entryBytes > MAX_TRANSACTION_BYTES) {
+                    transactions.add(new ArrayList<>());
+                    plannedBytes = 0;
+                }
+                plannedBytes += entryBytes;
+                transactions
+                        .getLast()
+                        .add(new MetadataChange.PutEntry(
+                                type.getKind(), entry.getKey(), entry.getValue(), MetadataEntry.ANY_VERSION));
+            }
+        }
+        return transactions;
+    }
+
+    /** Returns the transaction that opens {@code target} to clients and closes it to restore tasks. */
+    List<MetadataChange> planCompletion(ClusterMetadata metadata, Snapshot.Index source, IndexMetadata target) {
+        if (!isIncomplete(target)) {
+            return List.of();
+        }
+        List<MetadataChange> changes = new ArrayList<>();
+        changes.add(new MetadataChange.UpdateSettings(
+                target.indexId(),
+                findRolloverSettings(metadata, source, target),
+                List.of(IndexSettings.RESTORE_SOURCE_KEY)));
+        changes.add(AliasFence.createEpochChange(target));
+        Map<Long, String> completeSources = new TreeMap<>(getCompleteSources(metadata));
+        boolean isLast =
+                metadata.getIndices().stream().filter(this::isIncomplete).count() == 1;
+        if (isLast && !completeSources.isEmpty()) {
+            changes.add(PROGRESS.createChange(metadata, snapshot.uuid(), null));
+        } else if (!isLast && FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0) {
+            completeSources.put(target.indexId(), getSource(source));
+            changes.add(PROGRESS.createChange(metadata, snapshot.uuid(), new Progress(completeSources)));
+        }
+        return changes;
+    }
+
+    /** The successor of an unfinished rollover keeps that role if it is restored with its predecessor, and neither is renamed. */
+    private Map<String, String> findRolloverSettings(
+            ClusterMetadata metadata, Snapshot.Index source, IndexMetadata target) {
+        String predecessorId = source.settings().get(RolloverService.SOURCE_INDEX_ID_KEY);
+        return snapshot.indices().stream()
+                .filter(index -> Long.toString(index.indexId()).equals(predecessorId)
+                        && index.name().equals(targetNames.get(index.name()))
+                        && source.name().equals(target.name()))
+                .findAny()
+                .map(index -> metadata.findIndex(index.name()))
+                .map(index -> Map.of(RolloverService.SOURCE_INDEX_ID_KEY, Long.toString(index.indexId())))
+                .orElse(Map.of());
+    }
+
+    private Map<Long, String> getCompleteSources(ClusterMetadata metadata) {
+        Progress progress = PROGRESS.findValue(metadata, snapshot.uuid());
+        return progress == null ? Map.of() : progress.sourcesByIndexId;
+    }
+
+    private boolean isIncomplete(@Nullable IndexMetadata index) {
+        String source = index == null ? null : RestoreBlock.findSource(index);
+        return source != null && parseSnapshotUuid(source).equals(snapshot.uuid());
+    }
+
+    /** Such an index is created without its dynamic fields, which follow in compressed form. */
+    static boolean hasLargeMapping(Snapshot.Index index) {
+        return index.mappingJson().getBytes(UTF_8).length > MAX_TRANSACTION_BYTES;
+    }
+
+    private static String getInitialMapping(Snapshot.Index index) {
+        return hasLargeMapping(index)
+                ? Mapping.parse(index.mappingJson()).toJson().toString()
+                : index.mappingJson();
     }
 
     private String getSource(Snapshot.Index index) {
@@ -99,9 +216,12 @@ public record RestorePlan(
     }
 
     /** Throws status 400 if something other than this restore uses {@code targetName}. */
-    private boolean isCreated(ClusterMetadata metadata, String targetName, Snapshot.Index index) {
+    private boolean isCreated(
+            ClusterMetadata metadata, String targetName, Snapshot.Index index, Map<Long, String> completeSources) {
         IndexMetadata existing = metadata.findIndex(targetName);
-        if (existing != null && getSource(index).equals(RestoreBlock.findSource(existing))) {
+        if (existing != null
+                && getSource(index)
+                        .equals(completeSources.getOrDefault(existing.indexId(), RestoreBlock.findSource(existing)))) {
             return true;
         }
         if (IndexNames.isInUse(metadata, targetName)) {
@@ -123,13 +243,15 @@ public record RestorePlan(
         }
         if (!targetName.equals(index.name())) {
             IndexNames.validateName(targetName, false);
-            settings.remove(IndexSettings.HIDDEN.key());
+            if (!IndexNames.getResourceName(index.name()).equals(index.name())) {
+                settings.remove(IndexSettings.HIDDEN.key());
+            }
             // A rollover would derive the next name from the original one.
             settings.remove(IndexPlanner.PROVIDED_NAME_KEY);
         }
         planner.addChange(
                 new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), targetName, MetadataEntry.ABSENT));
-        planner.addChange(new MetadataChange.CreateIndex(targetName, settings, index.mappingJson()));
+        planner.addChange(new MetadataChange.CreateIndex(targetName, settings, getInitialMapping(index)));
     }
 
     /** A renamed index joins no group, where it would duplicate the documents of the original. */
@@ -139,11 +261,9 @@ public record RestorePlan(
                 .toList();
     }
 
-    private void addGroup(IndexPlanner planner, String name, IndexGroup group) {
+    private void addDataStream(IndexPlanner planner, String name, IndexGroup group) {
         List<IndexGroup.Member> members = new ArrayList<>(selectMembers(group));
-        if (!group.isDataStream() && includeAliases) {
-            members.forEach(member -> planner.addAlias(name, member.indexName(), member.toOptions()));
-        } else if (group.isDataStream() && !members.isEmpty()) {
+        if (group.isDataStream() && !members.isEmpty()) {
             IndexGroup existing = IndexGroup.ENTRIES.findValue(planner.getMetadata(), name);
             if (existing != null) {
                 if (!existing.isDataStream()) {

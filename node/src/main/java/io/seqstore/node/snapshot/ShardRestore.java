@@ -15,6 +15,7 @@ import io.seqstore.node.shard.Peers;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.node.write.WriteService;
+import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.storage.history.Compaction;
 import java.io.IOException;
 import java.time.Duration;
@@ -93,7 +94,7 @@ final class ShardRestore {
                         results.getOutcome(index) == WriteOutcome.FAILED ? results.getFailure(index) : null;
                 if (failure != null && failure.getStatus() == 429 && attempt < MAX_ATTEMPT_COUNT) {
                     rejectedDocuments.add(pendingDocuments.get(index));
-                } else if (failure != null && failure.getStatus() != 409) {
+                } else if (failure != null && !failure.getType().equals("version_conflict_engine_exception")) {
                     throw failure;
                 }
             }
@@ -109,8 +110,13 @@ final class ShardRestore {
                     "another request has completed the restore of index [" + index.name() + "]");
         }
         BulkWrite bulk = new BulkWrite();
-        pendingDocuments.forEach(
-                document -> bulk.addItem(index, document.item, document.source, 0, document.source.length));
+        for (int itemIndex = 0; itemIndex < pendingDocuments.size(); itemIndex++) {
+            Document document = pendingDocuments.get(itemIndex);
+            bulk.addItem(index, document.item, document.source, 0, document.source.length);
+            // The end of the restore raises the epoch, so a primary refuses the writes of a task whose metadata is
+            // stale.
+            bulk.setAliasEpoch(itemIndex, AliasFence.getEpoch(index));
+        }
         return bulk;
     }
 }

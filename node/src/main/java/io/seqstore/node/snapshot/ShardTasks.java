@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 
 /** Runs the snapshot or the restore of each shard on a node that holds a copy of it. */
 final class ShardTasks {
-    private static final Duration TASK_TIMEOUT = Duration.ofHours(24);
+    static final Duration TASK_TIMEOUT = Duration.ofHours(24);
     private static final long LIVENESS_CHECK_MILLIS = 5000;
     private static final int CONCURRENT_TASK_COUNT = 2;
 

@@ -8,8 +8,6 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.common.metadata.IndexSettings;
-import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.node.Node;
@@ -27,7 +25,6 @@ import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.storage.io.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +35,10 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,13 +50,16 @@ public final class SnapshotService {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
     private static final EntryType<String> LOCATIONS = new EntryType<>("snapshot_repository", String.class);
-    private static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES =
-            List.of(Templates.COMPOSABLE, Templates.COMPONENTS, Templates.LEGACY, LifecyclePolicy.ENTRIES);
+
+    /** Each type precedes those that refer to it. */
+    static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES =
+            List.of(LifecyclePolicy.ENTRIES, Templates.COMPONENTS, Templates.LEGACY, Templates.COMPOSABLE);
 
     private final Catalog catalog;
     private final MetadataAccess metadataAccess;
     private final List<Path> allowedRoots;
     private final ShardTasks tasks;
+    private final RepositoryIdentities identities;
     private final SearchService searchService;
 
     public SnapshotService(Node node, Catalog catalog) {
@@ -67,11 +67,9 @@ public final class SnapshotService {
         metadataAccess = catalog.getMetadataAccess();
         allowedRoots = node.getSettings().get(ALLOWED_ROOTS);
         searchService = node.getSearchService();
-        tasks = new ShardTasks(
-                new Peers(node.getName(), node.getTransport(), node::getMetadata),
-                node.getLocalCopies(),
-                node.getWriteService(),
-                allowedRoots);
+        Peers peers = new Peers(node.getName(), node.getTransport(), node::getMetadata);
+        identities = new RepositoryIdentities(peers, allowedRoots);
+        tasks = new ShardTasks(peers, node.getLocalCopies(), node.getWriteService(), allowedRoots);
     }
 
     /** Runs {@code action}, reporting an I/O failure as a repository error. */
@@ -85,16 +83,35 @@ public final class SnapshotService {
         }
     }
 
-    public void registerRepository(String name, String location) {
+    /** Repeating a registration only verifies it, because the directory may be absent for lack of a mount. */
+    public void registerRepository(String name, String location) throws IOException {
         Repository.validateName(name);
-        Repository.open(allowedRoots, location);
-        metadataAccess.commitChanges(metadata -> List.of(LOCATIONS.createChange(metadata, name, location)));
+        Repository repository = Repository.open(allowedRoots, location);
+        ClusterMetadata current = metadataAccess.fetchConfirmedMetadata().join();
+        String id = RepositoryIdentities.findId(current, name);
+        if (id != null && location.equals(LOCATIONS.findValue(current, name))) {
+            repository.verifyId(id);
+            return;
+        }
+        storeRegistration(
+                name,
+                location,
+                repository.createDirectories() || repository.hasId() ? identities.createIdentity(repository) : null);
+    }
+
+    private void storeRegistration(
+            String name, @Nullable String location, RepositoryIdentities.@Nullable Identity identity) {
+        metadataAccess.commitChanges(metadata -> identity == null && RepositoryIdentities.findId(metadata, name) == null
+                ? List.of(LOCATIONS.createChange(metadata, name, location))
+                : List.of(
+                        LOCATIONS.createChange(metadata, name, location),
+                        RepositoryIdentities.ENTRIES.createChange(metadata, name, identity)));
     }
 
     /** Leaves the files of the repository as they are. */
     public void unregisterRepository(String name) {
         fetchLocation(name);
-        metadataAccess.commitChanges(metadata -> List.of(LOCATIONS.createChange(metadata, name, null)));
+        storeRegistration(name, null, null);
     }
 
     public Map<String, String> fetchLocations() {
@@ -111,8 +128,25 @@ public final class SnapshotService {
                 404, "repository_missing_exception", "repository [" + repositoryName + "] is missing");
     }
 
-    public Repository openRepository(String name) {
-        return Repository.open(allowedRoots, fetchLocation(name));
+    public Repository openRepository(String name) throws IOException {
+        Repository repository = Repository.open(allowedRoots, fetchLocation(name));
+        repository.verifyId(RepositoryIdentities.findId(metadataAccess.getMetadata(), name));
+        return repository;
+    }
+
+    /** As {@link #openRepository}, and gives the repository an identity if it has none. */
+    public Repository openRepositoryForSnapshot(String name) throws IOException {
+        String location = fetchLocation(name);
+        Repository repository = openRepository(name);
+        var identity = RepositoryIdentities.findId(metadataAccess.getMetadata(), name) == null
+                ? identities.createIdentity(repository)
+                : null;
+        if (identity != null) {
+            metadataAccess.commitChanges(metadata -> location.equals(LOCATIONS.findValue(metadata, name))
+                    ? List.of(RepositoryIdentities.ENTRIES.createChange(metadata, name, identity))
+                    : List.of());
+        }
+        return repository;
     }
 
     public void deleteSnapshot(Repository repository, String name) throws IOException {
@@ -162,33 +196,14 @@ public final class SnapshotService {
 
     /** Creates the indices of {@code plan}, or resumes their restore, and starts to fill them. Each opens once it is complete. */
     public CompletableFuture<?> startRestore(Repository repository, RestorePlan plan) {
-        ClusterMetadata metadata = createIndices(plan);
+        IndexRestore restore = new IndexRestore(catalog, searchService, tasks, plan);
+        ClusterMetadata metadata = restore.createMetadata();
         return Futures.collectResults(
                 plan.selectIndices().entrySet(),
                 entry -> runInBackground(
                         "restore of index [" + entry.getKey() + "] from snapshot ["
                                 + plan.snapshot().name() + "]",
-                        () -> restoreIndex(repository, entry.getValue(), metadata.getIndex(entry.getKey()))));
-    }
-
-    private ClusterMetadata createIndices(RestorePlan plan) {
-        AtomicBoolean isComplete = new AtomicBoolean();
-        ClusterMetadata metadata;
-        do {
-            metadata = catalog.commitPlan(planner -> isComplete.set(plan.addChanges(planner)));
-        } while (!isComplete.get());
-        return metadata;
-    }
-
-    private ClusterMetadata restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
-        catalog.waitForActiveShards(target.name(), target.settings().getMinInSyncCopies(), Duration.ofMinutes(1));
-        Futures.collectResults(
-                        target.getShardIds(),
-                        shardId -> tasks.restoreShard(
-                                repository, shardId, source.shards().get(shardId.shardNumber())))
-                .join();
-        return metadataAccess.commitChanges(metadata -> List.of(new MetadataChange.UpdateSettings(
-                target.indexId(), Map.of(), List.of(IndexSettings.RESTORE_SOURCE_KEY))));
+                        () -> restore.restoreIndex(repository, entry.getValue(), metadata.getIndex(entry.getKey()))));
     }
 
     private static Snapshot describeSnapshot(
@@ -266,7 +281,7 @@ public final class SnapshotService {
                     .join();
             indices = collectIndices(started, shardsByIndexId);
         } catch (RuntimeException e) {
-            repository.writeSnapshot(started.withFailure(StoreException.from(e).getReason()));
+            repository.recordFailure(started, StoreException.from(e).getReason());
             throw e;
         }
         Snapshot completed = started.withSuccess(indices, previousShards.values());

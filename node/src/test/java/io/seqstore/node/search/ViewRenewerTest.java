@@ -17,6 +17,7 @@ class ViewRenewerTest {
     private final List<CompletableFuture<Long>> barriers = new ArrayList<>();
     private final NavigableMap<Long, Runnable> scheduledActions = new TreeMap<>();
     private long nowNanos;
+    private long wallClockMillis;
     private long refreshIntervalMillis = 1000;
     private final ViewRenewer renewer = new ViewRenewer(
             new ViewRenewer.Copies() {
@@ -37,6 +38,7 @@ class ViewRenewerTest {
                 }
             },
             () -> nowNanos,
+            () -> wallClockMillis,
             (action, delayNanos, _) -> scheduledActions.put(nowNanos + delayNanos, action));
 
     private void advanceClock(long millis) {
@@ -60,6 +62,14 @@ class ViewRenewerTest {
         completeFirstSearch(900);
         assertThat(renewer.awaitRecentView(SHARD)).isCompletedWithValue(10L);
         advanceClock(100);
+        assertThat(renewer.awaitRecentView(SHARD)).isNotDone();
+    }
+
+    @Test
+    void expiresBarrierWhileTheMonotonicClockIsStopped() {
+        completeFirstSearch(0);
+        wallClockMillis += 2000;
+
         assertThat(renewer.awaitRecentView(SHARD)).isNotDone();
     }
 

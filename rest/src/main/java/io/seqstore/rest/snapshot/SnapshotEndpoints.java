@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
@@ -74,7 +76,7 @@ public final class SnapshotEndpoints {
                 .handleBlocking(request -> SnapshotService.callRepository(() -> handler.handleRequest(request)));
     }
 
-    private RestResponse registerRepository(RestRequest request) {
+    private RestResponse registerRepository(RestRequest request) throws IOException {
         ObjectNode body = request.parseJsonBody();
         String type = JsonFields.ofSupportedKeys("repository", body, "type", "settings")
                 .requireString("type");
@@ -110,18 +112,9 @@ public final class SnapshotEndpoints {
         JsonFields fields = JsonFields.ofSupportedKeys(
                 "snapshot", request.parseJsonBody(), "indices", GLOBAL_STATE_FIELD, VERIFY_FIELD);
         CompletableFuture<Snapshot> completion = service.startSnapshot(
-                openRepository(request),
+                service.openRepositoryForSnapshot(getRepositoryName(request)),
                 IndexNames.resolveDateMath(request.getRequiredParameter("snapshot")),
-                metadata ->
-                        selectIndices(
-                                        metadata.getIndices().stream()
-                                                .map(IndexMetadata::name)
-                                                .toList(),
-                                        fields,
-                                        request)
-                                .stream()
-                                .map(metadata::getIndex)
-                                .toList(),
+                metadata -> selectSources(metadata, fields, request),
                 fields.getBoolean(GLOBAL_STATE_FIELD, true),
                 fields.getBoolean(VERIFY_FIELD, true));
         return respondToStart(request, () -> renderSnapshot(completion.join()));
@@ -214,10 +207,14 @@ public final class SnapshotEndpoints {
         });
     }
 
-    private Repository openRepository(RestRequest request) {
+    private Repository openRepository(RestRequest request) throws IOException {
+        return service.openRepository(getRepositoryName(request));
+    }
+
+    private static String getRepositoryName(RestRequest request) {
         // Parsed before any work starts, so that an invalid value has no effect.
         request.getBooleanParameter(WAIT_PARAMETER, false);
-        return service.openRepository(request.getRequiredParameter("repository"));
+        return request.getRequiredParameter("repository");
     }
 
     private static String renameIndex(String name, JsonFields fields) {
@@ -235,6 +232,19 @@ public final class SnapshotEndpoints {
         }
     }
 
+    /** A wildcard includes hidden indices, and fails on one that the caller may not read, instead of omitting it. */
+    private static List<IndexMetadata> selectSources(ClusterMetadata metadata, JsonFields fields, RestRequest request) {
+        List<IndexMetadata> indices = new IndexResolver(metadata, new IndexOptions(false, true, true, true), _ -> true)
+                .resolveIndices(completeExpression(String.join(",", fields.getStrings("indices"))));
+        indices.forEach(index -> authorizeIndex(request, Privilege.READ, index.name()));
+        return indices;
+    }
+
+    /** A list that is empty or starts with an exclusion starts from everything. */
+    private static String completeExpression(String expression) {
+        return expression.isEmpty() || expression.startsWith("-") ? "*," + expression : expression;
+    }
+
     /** A backing index is selected by its own name or by that of its data stream. */
     private static List<String> selectIndices(List<String> indexNames, JsonFields fields, RestRequest request) {
         List<String> selected = selectByName(
@@ -246,16 +256,17 @@ public final class SnapshotEndpoints {
         return selected;
     }
 
-    /** Applies a comma-separated list of names, patterns and {@code -exclusions}. An empty list selects everything. */
+    /** Applies a comma-separated list of names, patterns and {@code -exclusions}.  */
     private static <T> List<T> selectByName(
             Collection<T> candidates,
             Function<T, List<String>> namesFunction,
             String expression,
             Function<String, StoreException> missingError) {
         Set<T> selected = new LinkedHashSet<>();
-        for (String element : (expression.isEmpty() || expression.equals("_all") ? "*" : expression).split(",")) {
+        for (String element : completeExpression(expression).split(",")) {
             boolean exclusion = element.startsWith("-");
-            String pattern = exclusion ? element.substring(1) : element;
+            String pattern =
+                    element.equals("_all") ? "*" : IndexNames.resolveDateMath(element.substring(exclusion ? 1 : 0));
             List<T> matches = candidates.stream()
                     .filter(candidate ->
                             namesFunction.apply(candidate).stream().anyMatch(name -> Wildcards.matches(pattern, name)))

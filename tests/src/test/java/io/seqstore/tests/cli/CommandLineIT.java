@@ -75,9 +75,57 @@ class CommandLineIT {
     }
 
     @Test
+    void ingestExitsWithZeroOnlyIfEveryLineIsStored() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("wide.log"), ("{\"message\":\"€" + "x".repeat(600) + "\"}\n").repeat(30_000));
+        List<String> command =
+                CommandResult.createSeqstoreCommand("ingest", urlOption, "--index=wide", file.toString());
+        command.add(2, "-Xmx64m");
+
+        CommandResult result = CommandResult.runCommand(command);
+
+        client.post("/wide/_refresh");
+        int storedCount = client.get("/wide/_count").getJson().path("count").asInt();
+        client.delete("/wide");
+        assertThat(result.exitStatus() != 0 || storedCount == 30_000)
+                .as(result.output())
+                .isTrue();
+    }
+
+    @Test
+    void searchPrintsExactNumbersThroughTheFirstRunningNode() throws Exception {
+        client.post("/numbers/_doc?refresh=true", "{\"seconds\":1799443200.123456789}")
+                .requireSuccess();
+
+        assertThat(runSeqstore("search", urlOption, "--index=numbers").requireStatus(0))
+                .contains("seconds=1799443200.123456789", "--time-field");
+        try (TestCluster stopped = TestCluster.builder(1).create()) {
+            runSeqstore(
+                            "search",
+                            "--url=" + stopped.getClient("node-1").getBaseUrl() + "," + client.getBaseUrl(),
+                            "--index=numbers")
+                    .requireStatus(0);
+        }
+    }
+
+    @Test
+    void verifyReportsCopiesThatItCannotCompare() throws Exception {
+        client.put("/incomplete", Map.of("settings", Map.of("number_of_replicas", 3)))
+                .requireSuccess();
+        CommandResult result = runSeqstore("verify", urlOption, "incomplete");
+        client.delete("/incomplete").requireSuccess();
+
+        assertThat(result.requireStatus(1)).contains("NOT COMPARED");
+    }
+
+    @Test
     void followPrintsEachNewDocumentOnce() throws Exception {
         Consumer<String> addDocument = second -> client.post(
                         "/followed/_doc?refresh=true", Map.of("@timestamp", "2020-01-01T00:00:" + second + "Z"))
+                .requireSuccess();
+        client.post(
+                        "/followed/_doc?refresh=true",
+                        Map.of("@timestamp", List.of("2019-01-01T00:00:00Z", "2020-01-01T00:00:09Z")))
                 .requireSuccess();
         addDocument.accept("10");
         Path output = directory.resolve("output");
@@ -96,7 +144,7 @@ class CommandLineIT {
                         Duration.ofMinutes(2),
                         () -> contentOf(output.toFile()).contains(second + "Z"));
             }
-            assertThat(Files.readAllLines(output)).hasSize(3);
+            assertThat(Files.readAllLines(output)).hasSize(4);
         } finally {
             process.destroy();
         }

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -148,6 +150,63 @@ class SnapshotFaultIT {
             assertThat(client.delete(REPOSITORY + "/first").text()).contains("is being restored");
             client.delete("/logs").requireSuccess();
             client.delete(REPOSITORY + "/first").requireSuccess();
+        }
+    }
+
+    @Test
+    void pausedRestoreTaskRevivesNoDeletedDocument() throws Exception {
+        try (TestCluster cluster = startCluster(3)) {
+            JsonClient client = cluster.getClient("node-2");
+            client.put(
+                            "/logs",
+                            Map.of(
+                                    "settings",
+                                    Map.of(
+                                            "number_of_shards",
+                                            4,
+                                            "gc_deletes",
+                                            "1s",
+                                            "history.retention_period",
+                                            "0s")))
+                    .requireSuccess();
+            for (int bulk = 0; bulk < 10; bulk++) {
+                client.post(
+                                "/logs/_bulk",
+                                IntStream.range(bulk * 10_000, (bulk + 1) * 10_000)
+                                        .mapToObj(id -> "{\"index\":{\"_id\":" + id + "}}\n{}\n")
+                                        .collect(Collectors.joining()))
+                        .requireSuccess();
+            }
+            createSnapshot(client, "first");
+            client.delete("/logs").requireSuccess();
+            cluster.getClient("node-1").post(REPOSITORY + "/first/_restore").requireSuccess();
+            Polling.waitUntil(
+                    "the restore writes",
+                    () -> client.get("/_cat/indices/logs?format=json")
+                                    .getJson()
+                                    .at("/0/docs.count")
+                                    .asInt()
+                            > 0);
+            cluster.pauseNode("node-1");
+            Polling.waitUntil(
+                    "the repeated restore is complete",
+                    () -> client.post(REPOSITORY + "/first/_restore" + WAIT)
+                            .text()
+                            .contains("already exists"));
+            client.post("/logs/_delete_by_query?q=*").requireSuccess();
+            Thread.sleep(4000); // The tombstones expire.
+            client.post("/logs/_flush");
+            client.post("/logs/_forcemerge");
+            cluster.resumeNode("node-1");
+            cluster.waitForGreen();
+            Thread.sleep(3000); // The resumed tasks resend their bulks.
+
+            client.post("/logs/_refresh").requireSuccess();
+            assertThat(client.get("/logs/_count")
+                            .requireSuccess()
+                            .required("count")
+                            .asInt())
+                    .isZero();
         }
     }
 

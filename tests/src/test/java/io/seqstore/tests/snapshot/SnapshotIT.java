@@ -366,7 +366,7 @@ class SnapshotIT {
                 .asLong();
     }
 
-    private static void flipLastByte(Path file) throws IOException {
+    static void flipLastByte(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         bytes[bytes.length - 1] ^= 1;
         Files.write(file, bytes);

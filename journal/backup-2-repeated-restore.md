@@ -1,0 +1,9 @@
+# backup-2: An interrupted restore of several indices could not be repeated
+
+Found by the independent test of backup. The repeated request got "already exists" for the index that was complete.
+
+**Cause.** Completion removed the only record of where an index came from.
+
+**Fix.** At feature level 2 a metadata entry lists the complete indices until the last one of that snapshot completes. Opening all indices together would need no entry, but one corrupt shard would then block the others.
+
+**Test.** `RestoreIT.repeatedRestoreSkipsWhatIsComplete`.

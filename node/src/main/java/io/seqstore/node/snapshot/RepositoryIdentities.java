@@ -1,0 +1,87 @@
+package io.seqstore.node.snapshot;
+
+import io.seqstore.common.Release;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.shard.Futures;
+import io.seqstore.node.shard.MessageTypes;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.transport.Lane;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a registered repository to one directory, so that a node without the mount cannot write a snapshot to its own disk. */
+final class RepositoryIdentities {
+    /** By repository name. A repository of an earlier release has none until its next snapshot. */
+    static final EntryType<Identity> ENTRIES = new EntryType<>("snapshot_repository_id", Identity.class);
+
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+
+    record Identity(String id) {}
+
+    private final Peers peers;
+
+    RepositoryIdentities(Peers peers, List<Path> allowedRoots) {
+        this.peers = peers;
+        peers.registerHandler(MessageTypes.VERIFY_REPOSITORY, request -> {
+            String location = request.readString();
+            String id = request.readString();
+            return CompletableFuture.supplyAsync(
+                    () -> SnapshotService.callRepository(() -> {
+                        Repository.open(allowedRoots, location).verifyId(id);
+                        return new WireWriter();
+                    }),
+                    Thread::startVirtualThread);
+        });
+    }
+
+    static @Nullable String findId(ClusterMetadata metadata, String repositoryName) {
+        Identity identity = ENTRIES.findValue(metadata, repositoryName);
+        return identity == null ? null : identity.id;
+    }
+
+    /** Returns the identity to store, or null below its feature level. Fails if a data node sees another directory. Blocks. */
+    @Nullable
+    Identity createIdentity(Repository repository) throws IOException {
+        ClusterMetadata metadata = peers.getMetadata();
+        if (FeatureLevels.getClusterLevel(metadata) < Release.FEATURE_LEVEL_0_3_0) {
+            return null;
+        }
+        String id = repository.initializeId();
+        Futures.collectResults(
+                        metadata.getNodes().stream()
+                                .filter(node -> node.descriptor().hasDataRole())
+                                .map(NodeMetadata::name)
+                                .filter(peers::isReachable)
+                                .toList(),
+                        nodeName -> peers.sendRequest(
+                                        nodeName,
+                                        Lane.SEARCH,
+                                        MessageTypes.VERIFY_REPOSITORY,
+                                        new WireWriter()
+                                                .writeString(repository.getLocation())
+                                                .writeString(id),
+                                        PEER_TIMEOUT)
+                                .handle((_, failure) -> {
+                                    StoreException error = failure == null ? null : StoreException.from(failure);
+                                    // A silent node is checked when it coordinates a snapshot, or writes a file of one.
+                                    if (error != null && error.getStatus() < 503) {
+                                        throw new StoreException(
+                                                error.getStatus(),
+                                                error.getType(),
+                                                "on node [" + nodeName + "], " + error.getReason());
+                                    }
+                                    return nodeName;
+                                }))
+                .join();
+        return new Identity(id);
+    }
+}

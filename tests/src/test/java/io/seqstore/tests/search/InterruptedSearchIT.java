@@ -1,0 +1,144 @@
+package io.seqstore.tests.search;
+
+import static io.seqstore.tests.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.harness.KnownBug;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Searches whose indices, copies or nodes change before their last page. */
+class InterruptedSearchIT {
+    @Test
+    void aliasIsNeverEmptyWhileItsIndicesAreReplaced() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            JsonClient client = cluster.getClient();
+            client.post(
+                            "/background/_bulk",
+                            IntStream.range(0, 50_000)
+                                    .mapToObj(number -> "{\"index\":{}}\n{\"number\":" + number + "}\n")
+                                    .collect(Collectors.joining()))
+                    .requireSuccess();
+            for (int number = 0; number < 60; number++) {
+                client.put("/prices-" + number + "/_doc/1?refresh", "{}").requireSuccess();
+            }
+            client.put("/prices-0/_alias/prices", null).requireSuccess();
+            Set<Integer> hitCounts = ConcurrentHashMap.newKeySet();
+            AtomicBoolean isRunning = new AtomicBoolean(true);
+            Runnable delaySearches = () -> client.post("/background/_search?filter_path=took", """
+       {"aggs": {"a": {"terms": {"field": "number", "size": 5000}, "aggs": {"b": {"cardinality": {"field": "number"}}}}}}""");
+            Runnable searchAlias = () -> {
+                JsonResponse response = client.get("/prices/_search");
+                if (response.isSuccessful()) {
+                    hitCounts.add(response.getJson().at("/hits/hits").size());
+                }
+            };
+            try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                IntStream.range(0, 12)
+                        .forEach(index -> executor.execute(() -> {
+                            while (isRunning.get()) {
+                                (index < 8 ? delaySearches : searchAlias).run();
+                            }
+                        }));
+                try {
+                    for (int number = 1; number < 60; number++) {
+                        client.post("/_aliases", """
+       {"actions": [{"add": {"index": "prices-%d", "alias": "prices"}}, {"remove_index": {"index": "prices-%d"}}]}""".formatted(number, number - 1))
+                                .requireSuccess();
+                    }
+                } finally {
+                    isRunning.set(false);
+                }
+            }
+            searchAlias.run();
+
+            assertThat(hitCounts).containsExactly(1);
+        }
+    }
+
+    @Test
+    void scrollWaitsForItsPausedNode() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            JsonClient client = cluster.getClient("node-2");
+            Map<String, String> scroll = openScroll(cluster.getClient("node-1"));
+            cluster.pauseNode("node-1");
+            waitUntil(
+                    "node-1 is absent",
+                    () -> client.get("/_cluster/health?local=true")
+                                    .getJson()
+                                    .path("number_of_nodes")
+                                    .asInt()
+                            == 2);
+
+            assertThat(client.post("/_search/scroll", scroll).status()).isEqualTo(503);
+            cluster.resumeNode("node-1");
+            cluster.waitForGreen();
+            assertThat(client.post("/_search/scroll", scroll).requireSuccess().at("/hits/hits"))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void retryWithTheFirstScrollIdSkipsNoPage() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            JsonClient client = cluster.getClient();
+            Map<String, String> scroll = openScroll(client);
+            client.post("/_search/scroll", scroll).requireSuccess();
+
+            JsonResponse retry = client.post("/_search/scroll", scroll);
+
+            KnownBug.expectFailure(
+                    "leads-19",
+                    () -> assertThat(retry.isSuccessful()
+                                    && retry.getJson().at("/hits/hits").isEmpty())
+                            .isFalse());
+        }
+    }
+
+    @Test
+    void scrollSurvivesARelocation() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", Map.of("settings", Map.of("number_of_replicas", 0)))
+                    .requireSuccess();
+            Map<String, String> scroll = openScroll(client);
+            String source = cluster.findPrimaryNode("logs", 0);
+            client.post("/_cluster/reroute", """
+       {"commands": [{"move": {"index": "logs", "shard": 0, "from_node": "%s", "to_node": "%s"}}]}""".formatted(source, source.equals("node-1") ? "node-2" : "node-1"))
+                    .requireSuccess();
+            waitUntil(
+                    "the copy has moved",
+                    () -> !cluster.getClient(source)
+                            .get("/_cat/shards/logs?format=json")
+                            .requireSuccess()
+                            .toString()
+                            .contains(source));
+            Thread.sleep(2000); // The source closes its copy.
+
+            JsonResponse page = client.post("/_search/scroll", scroll);
+
+            KnownBug.expectFailure("history-2", () -> assertThat(page.status()).isEqualTo(200));
+        }
+    }
+
+    /** Returns the request body for the second of two pages. */
+    private static Map<String, String> openScroll(JsonClient client) {
+        client.put("/logs/_doc/1", "{}").requireSuccess();
+        client.put("/logs/_doc/2?refresh", "{}").requireSuccess();
+        return Map.of(
+                "scroll_id",
+                client.get("/logs/_search?scroll=10m&size=1")
+                        .requireSuccess()
+                        .required("_scroll_id")
+                        .asText());
+    }
+}

@@ -1,0 +1,258 @@
+package io.seqstore.tests.snapshot;
+
+import static io.seqstore.tests.snapshot.SnapshotIT.flipLastByte;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A successful snapshot is in its repository, holds what the request named, and can be restored. */
+class RestoreIT {
+    private static final String REPOSITORY = "/_snapshot/backups";
+    private static final String WAIT = "?wait_for_completion=true";
+
+    @TempDir
+    Path sharedDirectory;
+
+    private TestCluster cluster;
+    private JsonClient client;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = TestCluster.builder(1)
+                .withSetting("path.repo", sharedDirectory.toString())
+                .start();
+        client = cluster.getClient();
+        registerRepository(client).requireSuccess();
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void refusesADirectoryOtherThanTheRegisteredOne() throws Exception {
+        client.put("/logs/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        Path location = sharedDirectory.resolve("cluster");
+        Files.move(location, sharedDirectory.resolve("unmounted"));
+
+        assertThat(List.of(
+                        client.put(REPOSITORY + "/second" + WAIT, null),
+                        client.get(REPOSITORY + "/_all"),
+                        registerRepository(client)))
+                .extracting(JsonResponse::status)
+                .containsOnly(500);
+        assertThat(location).doesNotExist();
+        Files.createDirectories(location.resolve("snapshots"));
+        Files.createDirectories(location.resolve("increments"));
+        assertThat(client.put(REPOSITORY + "/second" + WAIT, null).text())
+                .contains("repository_verification_exception");
+    }
+
+    @Test
+    void refusesALocationThatIsNotShared() throws Exception {
+        try (TestCluster unshared = TestCluster.builder(3)
+                .withSetting("path.repo", sharedDirectory + "/{node}")
+                .start()) {
+            assertThat(registerRepository(unshared.getClient()).text()).contains("on node [node-");
+        }
+    }
+
+    @Test
+    void selectsIndicesAsOtherRequestsDo() {
+        client.put("/audit", "{}").requireSuccess();
+        client.put("/orders-1", Map.of("aliases", Map.of("prod-orders", Map.of())))
+                .requireSuccess();
+
+        assertThat(createSnapshot("alias", "audit,prod-*")).containsExactly("audit", "orders-1");
+        assertThat(createSnapshot("date-math", "<orders-{now/y{d}}*>")).containsExactly("orders-1");
+        assertThat(createSnapshot("all", "_all,-audit")).containsExactly("orders-1");
+        client.delete("/orders-1").requireSuccess();
+        assertThat(restoreSnapshot("alias", Map.of("indices", "-audit")).text()).contains("orders-1");
+    }
+
+    @Test
+    void restoresGlobalStateLargerThanATransaction() {
+        for (int number = 0; number < 14; number++) {
+            client.put(
+                            "/_index_template/large-" + number,
+                            Map.of("index_patterns", "large-" + number, "_meta", Map.of("text", "x".repeat(330_000))))
+                    .requireSuccess();
+        }
+        createSnapshot("first", "*");
+        IntStream.range(0, 14)
+                .forEach(number ->
+                        client.delete("/_index_template/large-" + number).requireSuccess());
+
+        assertThat(restoreSnapshot("first", Map.of("include_global_state", true))
+                        .status())
+                .isEqualTo(200);
+        IntStream.range(0, 14)
+                .forEach(
+                        number -> client.get("/_index_template/large-" + number).requireSuccess());
+    }
+
+    @Test
+    void restoresDynamicFieldsLargerThanATransaction() {
+        String prefix = "f".repeat(900);
+        client.put("/logs", Map.of("settings", Map.of("mapping.total_fields.limit", 10_000)))
+                .requireSuccess();
+        for (int start = 0; start < 5_000; start += 500) {
+            client.put(
+                            "/logs/_doc/1?refresh",
+                            IntStream.range(start, start + 500)
+                                    .boxed()
+                                    .collect(Collectors.toMap(number -> prefix + number, _ -> 1.5)))
+                    .requireSuccess();
+        }
+        client.put("/logs/_doc/1", Map.of(prefix + 7, 2)).requireSuccess();
+        createSnapshot("first", "*");
+        client.delete("/logs").requireSuccess();
+
+        assertThat(restoreSnapshot("first", Map.of()).status()).isEqualTo(200);
+        assertThat(client.get("/logs/_field_caps?fields=" + prefix + 7).text())
+                .contains("float")
+                .doesNotContain("long");
+    }
+
+    @Test
+    void viewFromDuringTheRestoreIsNotUsedAfterIt() {
+        for (int bulk = 0; bulk < 10; bulk++) {
+            client.post("/logs/_bulk", "{\"index\":{}}\n{\"value\":1}\n".repeat(10_000))
+                    .requireSuccess();
+        }
+        createSnapshot("first", "*");
+        for (int round = 0; round < 4; round++) {
+            client.delete("/logs").requireSuccess();
+            var restore =
+                    CompletableFuture.supplyAsync(() -> restoreSnapshot("first", Map.of()), Thread::startVirtualThread);
+            Polling.waitUntil(
+                    "the index exists", () -> client.get("/logs/_mapping").status() != 404);
+            restore.join().requireSuccess();
+
+            assertThat(client.get("/logs/_count").requireSuccess().path("count").asInt())
+                    .isEqualTo(100_000);
+        }
+    }
+
+    @Test
+    void repeatedRestoreSkipsWhatIsComplete() throws Exception {
+        client.put("/logs-1", Map.of("aliases", Map.of("current", Map.of()))).requireSuccess();
+        client.put("/logs-1/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        Path increment;
+        try (Stream<Path> files = Files.list(sharedDirectory.resolve("cluster/increments"))) {
+            increment = files.findAny().orElseThrow();
+        }
+        client.put("/audit/_doc/1", "{}").requireSuccess();
+        createSnapshot("second", "*");
+        client.delete("/logs-1,audit").requireSuccess();
+        flipLastByte(increment);
+        assertThat(restoreSnapshot("second", Map.of()).text()).contains("corrupt");
+        flipLastByte(increment);
+        Polling.waitUntil(
+                "one index is complete", () -> client.delete("/audit/_doc/1").isSuccessful());
+        client.delete("/logs-1/_alias/current").requireSuccess();
+
+        JsonResponse response = restoreSnapshot("second", Map.of());
+
+        assertThat(response.status()).as(response.text()).isEqualTo(200);
+        assertThat(client.get("/logs-1/_doc/1").status()).isEqualTo(200);
+        assertThat(client.get("/audit/_doc/1").status()).isEqualTo(404);
+        assertThat(client.get("/_alias/current").status()).isEqualTo(404);
+        assertThat(restoreSnapshot("second", Map.of()).text()).contains("already exists");
+    }
+
+    @Test
+    void damagedDescriptionDoesNotDisableTheRepository() throws Exception {
+        client.put("/logs/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        flipLastByte(sharedDirectory.resolve("cluster/snapshots/first.snapshot"));
+
+        assertThat(client.put(REPOSITORY + "/second" + WAIT, null).status()).isEqualTo(200);
+        assertThat(client.get(REPOSITORY + "/_all").requireSuccess().findValuesAsText("state"))
+                .containsExactly("FAILED", "SUCCESS");
+        assertThat(client.delete(REPOSITORY + "/second").status()).isEqualTo(200);
+        assertThat(sharedDirectory.resolve("cluster/increments")).isNotEmptyDirectory();
+    }
+
+    /** Opening a named pipe blocks until it has a writer, as any file operation does on a hung mount. */
+    @Test
+    void hungRepositoryDelaysNoOtherRequest() throws Exception {
+        client.put("/logs/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        CommandResult.runCommand(List.of("mkfifo", sharedDirectory + "/cluster/snapshots/hung.snapshot"))
+                .requireStatus(0);
+        for (int count = 0; count < 2 * Runtime.getRuntime().availableProcessors() + 8; count++) {
+            CompletableFuture.runAsync(() -> restoreSnapshot("hung", Map.of()), Thread::startVirtualThread);
+
+            assertThat(CompletableFuture.supplyAsync(
+                            () -> client.get("/logs/_count").status(), Thread::startVirtualThread))
+                    .succeedsWithin(Duration.ofSeconds(30))
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void renamedIndexStaysHidden() {
+        client.put("/logs", Map.of("settings", Map.of("hidden", true))).requireSuccess();
+        client.put("/logs/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        restoreSnapshot("first", Map.of("rename_pattern", ".+", "rename_replacement", "copy"))
+                .requireSuccess();
+
+        assertThat(client.get("/c*/_count").requireSuccess().required("count").asInt())
+                .isZero();
+    }
+
+    @Test
+    void rolloverReusesARestoredSuccessor() {
+        client.put("/events-1", Map.of("aliases", Map.of("current", Map.of()))).requireSuccess();
+        assertThat(client.post("/current/_rollover?timeout=100ms", Map.of("settings", Map.of("number_of_replicas", 2)))
+                        .status())
+                .isEqualTo(503);
+        client.put("/events-000002/_settings", Map.of("number_of_replicas", 0)).requireSuccess();
+        createSnapshot("first", "*");
+        client.delete("/events-1,events-000002").requireSuccess();
+        restoreSnapshot("first", Map.of()).requireSuccess();
+
+        assertThat(client.post("/current/_rollover").getJson().path("new_index").asText())
+                .isEqualTo("events-000002");
+    }
+
+    private static JsonResponse registerRepository(JsonClient client) {
+        return client.put(REPOSITORY, Map.of("type", "fs", "settings", Map.of("location", "cluster")));
+    }
+
+    private List<String> createSnapshot(String name, String indices) {
+        return client.put(REPOSITORY + "/" + name + WAIT, Map.of("indices", indices))
+                .requireSuccess()
+                .at("/snapshot/indices")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+    }
+
+    private JsonResponse restoreSnapshot(String name, Map<String, Object> body) {
+        return client.post(REPOSITORY + "/" + name + "/_restore" + WAIT, body);
+    }
+}

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.concurrent.TimeUnit;
 
 /** Divides time into the buckets of a date histogram. Buckets start at multiples of the interval in local time. */
 public record DateRounding(
@@ -87,16 +88,21 @@ public record DateRounding(
 
     /** Returns the start of the bucket that contains {@code epochMillis}. */
     long getBucketStart(long epochMillis) {
-        return roundInstant(epochMillis - offsetMillis) + offsetMillis;
+        return addMillis(roundInstant(addMillis(epochMillis, -offsetMillis)), offsetMillis);
     }
 
     /** Returns an instant after {@code epochMillis} before which {@link #getBucketStart} does not change. */
     long getNextBoundary(long epochMillis) {
-        long instant = epochMillis - offsetMillis;
+        long instant = addMillis(epochMillis, -offsetMillis);
         long zoneOffset = getZoneOffsetMillis(instant);
-        long boundary = roundLocal(roundLocal(instant + zoneOffset) + intervalMillis) - zoneOffset;
+        long boundary = addMillis(
+                roundLocal(addMillis(roundLocal(addMillis(instant, zoneOffset)), intervalMillis)), -zoneOffset);
         ZoneOffsetTransition transition = rules.nextTransition(Instant.ofEpochMilli(instant));
-        return (transition == null ? boundary : Math.min(boundary, transition.toEpochSecond() * 1000)) + offsetMillis;
+        return addMillis(
+                transition == null
+                        ? boundary
+                        : Math.min(boundary, TimeUnit.SECONDS.toMillis(transition.toEpochSecond())),
+                offsetMillis);
     }
 
     long getNextBucketStart(long bucketStart) {
@@ -109,8 +115,9 @@ public record DateRounding(
 
     private long roundInstant(long instant) {
         long zoneOffset = getZoneOffsetMillis(instant);
-        long start = roundLocal(instant + zoneOffset) - zoneOffset;
-        ZoneOffsetTransition transition = rules.previousTransition(Instant.ofEpochMilli(instant + 1));
+        long start = addMillis(roundLocal(addMillis(instant, zoneOffset)), -zoneOffset);
+        ZoneOffsetTransition transition =
+                rules.previousTransition(Instant.ofEpochMilli(instant).plusMillis(1));
         if (transition == null) {
             return start;
         }
@@ -133,10 +140,24 @@ public record DateRounding(
     private long roundLocal(long localMillis) {
         if (intervalMonths == 0) {
             long shift = calendar && intervalMillis == WEEK_MILLIS ? WEEK_SHIFT_MILLIS : 0;
-            return localMillis - Math.floorMod(localMillis + shift, intervalMillis);
+            return addMillis(localMillis, -Math.floorMod(addMillis(localMillis, shift), intervalMillis));
         }
         LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(localMillis, DAY_MILLIS));
         int month = (date.getMonthValue() - 1) / intervalMonths * intervalMonths + 1;
-        return LocalDate.of(date.getYear(), month, 1).toEpochDay() * DAY_MILLIS;
+        long dayCount =
+                date.toEpochDay() - LocalDate.of(date.getYear(), month, 1).toEpochDay();
+        return addMillis(localMillis, -dayCount * DAY_MILLIS - Math.floorMod(localMillis, DAY_MILLIS));
+    }
+
+    private static long addMillis(long epochMillis, long millis) {
+        try {
+            return Math.addExact(epochMillis, millis);
+        } catch (ArithmeticException e) {
+            throw new StoreException(
+                    400,
+                    "illegal_argument_exception",
+                    "the [date_histogram] bucket of [" + epochMillis + "] exceeds the range of epoch milliseconds",
+                    e);
+        }
     }
 }

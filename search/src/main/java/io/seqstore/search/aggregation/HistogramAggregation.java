@@ -133,6 +133,9 @@ final class HistogramAggregation implements Aggregation {
             for (long key = firstKey; key <= lastKey; key = scale.getNextKey(key)) {
                 allBuckets.putIfAbsent(TypedValue.ofNumber(scale.getKeyType(), key), emptyBucket);
                 RenderContext.checkBucketCount(allBuckets.size());
+                if (key == lastKey) {
+                    break; // The next key can overflow.
+                }
             }
             return allBuckets;
         }

@@ -86,6 +86,9 @@ interface HistogramScale {
     }
 
     record DateScale(DateRounding rounding) implements HistogramScale {
+        /** Keys are computed from doubles, which round larger values. */
+        private static final long MAX_EXACT_MILLIS = 1L << 53;
+
         @Override
         public ValueType getKeyType() {
             return ValueType.DATE;
@@ -106,10 +109,12 @@ interface HistogramScale {
 
         @Override
         public long getRunEnd(ValueType type, long encodedValue) {
-            if (type.isFloatingPoint()) {
+            if (type.isFloatingPoint()
+                    || type == ValueType.UNSIGNED_LONG
+                    || Math.abs(type.toDouble(encodedValue)) >= MAX_EXACT_MILLIS) {
                 return encodedValue;
             }
-            long boundary = rounding.getNextBoundary((long) type.toDouble(encodedValue));
+            long boundary = Math.min(MAX_EXACT_MILLIS, rounding.getNextBoundary((long) type.toDouble(encodedValue)));
             return Math.max(
                     encodedValue,
                     (type == ValueType.DATE_NANOS ? TimeUnit.MILLISECONDS.toNanos(boundary) : boundary) - 1);

@@ -8,6 +8,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.index.document.ValueEncoder;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class HitFields {
     private record SourceField(
             FieldMapping mapping,
             boolean untyped,
+            Predicate<JsonNode> validator,
             SourceValues values,
             ValueFormat inputFormat,
             ValueFormat outputFormat) {}
@@ -99,25 +102,27 @@ final class HitFields {
                 .map(field -> new SourceField(
                         field.getMapping(),
                         field.isUntyped(),
-                        new SourceValues(field, view.getCatalog()),
-                        ValueFormat.ofField(field, null, ZoneOffset.UTC),
+                        ValueEncoder.createValidator(
+                                field.getMapping(),
+                                view.getCatalog().getMapping().isDefined(field.getName())),
+                        new SourceValues(field, view.getFields()),
+                        ValueFormat.ofField(
+                                field,
+                                field.getKind().isDate()
+                                        ? view.getCatalog().getInputDatePattern(field.getMapping())
+                                        : null,
+                                ZoneOffset.UTC),
                         ValueFormat.ofField(field, field.getKind().isDate() ? request.format() : null, ZoneOffset.UTC)))
                 .toList();
     }
 
-    /** Adds the requested flattened keys and untyped paths at or below {@code path} of a source. */
-    private void collectKeyedFields(JsonNode node, String path, FieldGroup group) {
-        if (node.isObject()) {
-            node.forEachEntry(
-                    (name, child) -> collectKeyedFields(child, path.isEmpty() ? name : path + "." + name, group));
-        } else if (node.isArray()) {
-            node.forEach(element -> collectKeyedFields(element, path, group));
-        } else if (!rootGroup.fields.containsKey(path)
-                && !FieldCatalog.isMetadataName(path)
-                && context.getView().getCatalog().getVariants(path).isEmpty()) {
+    /** Adds the requested flattened keys and untyped paths of {@code source}. */
+    private void collectKeyedFields(JsonNode source, FieldGroup group) {
+        for (String name : SourceValues.listKeyedNames(source, context.getView().getFields())) {
             keyedRequests.stream()
-                    .filter(request -> Wildcards.matches(request.pattern(), path))
-                    .forEach(request -> group.fields.computeIfAbsent(path, _ -> resolveSourceField(request, path)));
+                    .filter(request ->
+                            !rootGroup.fields.containsKey(name) && Wildcards.matches(request.pattern(), name))
+                    .forEach(request -> group.fields.computeIfAbsent(name, _ -> resolveSourceField(request, name)));
         }
     }
 
@@ -173,7 +178,7 @@ final class HitFields {
         addSourceFields(rootGroup, source, fields);
         FieldGroup keyedGroup = new FieldGroup("");
         if (!keyedRequests.isEmpty()) {
-            collectKeyedFields(source, "", keyedGroup);
+            collectKeyedFields(source, keyedGroup);
         }
         addSourceFields(keyedGroup, source, fields);
         if (!unmappedPatterns.isEmpty()) {
@@ -241,7 +246,8 @@ final class HitFields {
         for (SourceField variant : variants) {
             FieldKind kind = variant.mapping.kind();
             if (value.asText().length() > variant.mapping.getIgnoreAbove()
-                    || (kind.isInteger() && Math.abs(value.asDouble()) > (kind == FieldKind.LONG ? 0x1p63 : 0x1p64))
+                    || ((kind.isInteger() || kind.isFloatingPoint()) && !variant.validator.test(value))
+                    || (variant.untyped && variant.values.isMultiField && !value.isTextual())
                     || (!variant.equals(variants.getFirst()) && !isOwnType(variant, value, variants))) {
                 continue;
             }
@@ -268,11 +274,16 @@ final class HitFields {
         return switch (variant.mapping.kind()) {
             case BOOLEAN -> value.isBoolean();
             case LONG, UNSIGNED_LONG -> value.isIntegralNumber();
-            case FLOAT, DOUBLE -> value.isNumber() && !(value.isIntegralNumber() && value.canConvertToLong());
+            case FLOAT, DOUBLE -> value.isFloatingPointNumber();
             case DATE, DATE_NANOS -> value.isTextual();
             default ->
-                value.isTextual()
-                        && variants.stream().noneMatch(other -> other.inputFormat.acceptsDate(value.asText()));
+                value.isNumber()
+                        ? variants.stream()
+                                .noneMatch(other -> other.mapping.kind().isNumeric()
+                                        && isOwnType(other, value, variants)
+                                        && other.validator.test(value))
+                        : value.isTextual()
+                                && variants.stream().noneMatch(other -> other.inputFormat.acceptsDate(value.asText()));
         };
     }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.query.HighlightTerms;
 import io.seqstore.search.query.QueryContext;
@@ -36,6 +37,7 @@ public final class HitRenderer {
     private final FetchOptions options;
     private final QueryContext context;
     private final HitFields hitFields;
+    private final HighlightTerms queryTerms;
 
     private final Map<String, HighlightedField> highlightedFields = new LinkedHashMap<>();
 
@@ -44,25 +46,40 @@ public final class HitRenderer {
         this.context = context;
         this.hitFields = new HitFields(options, context);
 
-        if (!options.highlights().isEmpty()) {
-            HighlightTerms terms = HighlightTerms.ofQuery(query.toQuery(context));
-            options.highlights().forEach(highlight -> addHighlighters(highlight, terms));
+        queryTerms =
+                options.highlights().isEmpty() ? new HighlightTerms() : HighlightTerms.ofQuery(query.toQuery(context));
+        for (HighlightOptions highlight : options.highlights()) {
+            context.expandFieldPattern(highlight.fieldPattern())
+                    .forEach(name -> addHighlighter(highlight, name, highlightedFields));
         }
     }
 
-    private void addHighlighters(HighlightOptions highlight, HighlightTerms allTerms) {
-        for (String name : context.expandFieldPattern(highlight.fieldPattern())) {
-            for (SearchField field : context.getView().getFieldVariants(name)) {
-                HighlightTerms terms = highlight.requiresFieldMatch() ? allTerms.selectField(field) : allTerms;
-                if (!terms.isEmpty() && (field.getKind() == FieldKind.TEXT || field.getKind() == FieldKind.KEYWORD)) {
-                    highlightedFields.put(
-                            name,
-                            new HighlightedField(
-                                    new SourceValues(field, context.getView().getCatalog()),
-                                    new FieldHighlighter(field, terms, highlight)));
-                }
+    private void addHighlighter(HighlightOptions highlight, String name, Map<String, HighlightedField> fields) {
+        for (SearchField field : context.getView().getFieldVariants(name)) {
+            HighlightTerms terms = queryTerms.selectField(field, highlight.requiresFieldMatch());
+            if (!terms.isEmpty() && (field.getKind() == FieldKind.TEXT || field.getKind() == FieldKind.KEYWORD)) {
+                fields.put(
+                        name,
+                        new HighlightedField(
+                                new SourceValues(field, context.getView().getFields()),
+                                new FieldHighlighter(field, terms, highlight)));
             }
         }
+    }
+
+    /** The pattern {@code *} can stand for millions of untyped paths, so those are taken from each source. */
+    private Map<String, HighlightedField> resolveHighlightedFields(JsonNode source) {
+        Map<String, HighlightedField> fields = new LinkedHashMap<>(highlightedFields);
+        ViewFields viewFields = context.getView().getFields();
+        for (HighlightOptions highlight : options.highlights()) {
+            if (highlight.fieldPattern().equals("*")
+                    && !viewFields.untypedSegments().isEmpty()) {
+                SourceValues.listKeyedNames(source, viewFields).stream()
+                        .filter(viewFields.catalog()::isPastLimit)
+                        .forEach(name -> addHighlighter(highlight, name, fields));
+            }
+        }
+        return fields;
     }
 
     /** @param loader returns the document of each sequence number */
@@ -123,15 +140,16 @@ public final class HitRenderer {
             generator.writeFieldName("_source");
             RawJson.writeValue(generator, new BytesRef(options.sourceFilter().filterSource(document.source())));
         }
-        boolean needsTree = !options.fields().isEmpty() || !highlightedFields.isEmpty();
+        boolean needsTree = !options.fields().isEmpty() || !queryTerms.isEmpty();
         long treeBytes = needsTree ? 16L * document.source().length : 0;
         context.getTask().reserveBytes(treeBytes);
         JsonNode source = needsTree ? Json.MAPPER.readTree(document.source()) : MissingNode.getInstance();
         writeUnlessEmpty("fields", hitFields.readFields(segmentDocument, source), generator);
         ObjectNode highlights = Json.MAPPER.createObjectNode();
-        highlightedFields.forEach((name, field) -> field.highlighter
-                .highlightValues(field.values.extractValues(source))
-                .forEach(fragment -> highlights.withArrayProperty(name).add(fragment)));
+        resolveHighlightedFields(source)
+                .forEach((name, field) -> field.highlighter
+                        .highlightValues(field.values.extractValues(source))
+                        .forEach(fragment -> highlights.withArrayProperty(name).add(fragment)));
         writeUnlessEmpty("highlight", highlights, generator);
         context.getTask().releaseBytes(treeBytes);
 

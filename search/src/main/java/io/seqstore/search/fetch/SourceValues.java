@@ -3,22 +3,28 @@ package io.seqstore.search.fetch;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Finds the values that a mapped field indexed in a document's source. */
 final class SourceValues {
+    final boolean isMultiField;
     private final FieldMapping mapping;
     private final List<String> sourcePaths = new ArrayList<>();
 
-    SourceValues(SearchField field, FieldCatalog catalog) {
+    SourceValues(SearchField field, ViewFields fields) {
+        FieldCatalog catalog = fields.catalog();
         mapping = field.getMapping();
         String name = field.getName();
-        String path = catalog.isMultiField(mapping) ? Mapping.getParentPath(name) : name;
+        isMultiField = fields.isMultiField(field);
+        String path = isMultiField ? Mapping.getParentPath(name) : name;
         sourcePaths.add(path);
         catalog.getMapping().getFields().stream()
                 .filter(other -> other.getCopyTargets().contains(path))
@@ -65,6 +71,29 @@ final class SourceValues {
                 visitNodes(node.path(path.substring(0, dot)), path.substring(dot + 1), visitor);
             }
             visitNodes(node.path(path), "", visitor);
+        }
+    }
+
+    /** Returns the paths of the scalars of {@code source} that are not in the catalog, with their multi-fields. */
+    static Set<String> listKeyedNames(JsonNode source, ViewFields fields) {
+        Set<String> names = new LinkedHashSet<>();
+        visitPaths(source, "", path -> {
+            if (!names.contains(path)
+                    && !FieldCatalog.isMetadataName(path)
+                    && fields.catalog().getVariants(path).isEmpty()) {
+                names.addAll(fields.catalog().isPastLimit(path) ? fields.listUntypedNames(path) : List.of(path));
+            }
+        });
+        return names;
+    }
+
+    private static void visitPaths(JsonNode node, String path, Consumer<String> visitor) {
+        if (node.isObject()) {
+            node.forEachEntry((name, child) -> visitPaths(child, path.isEmpty() ? name : path + "." + name, visitor));
+        } else if (node.isArray()) {
+            node.forEach(element -> visitPaths(element, path, visitor));
+        } else {
+            visitor.accept(path);
         }
     }
 }

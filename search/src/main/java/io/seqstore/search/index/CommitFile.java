@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code fieldsHash} and {@code typed} are the results of the {@link TypeVerifier}.
  *
  * <p>Release 0.1.0 wrote version 2, in which the dynamic fields of the shard follow {@code maxSeqNo}. Its segments depend
- * on those, so they are rebuilt.
+ * on those, so they are rebuilt. So are those of version 3, because release 0.2.0 indexed some values differently.
  */
 final class CommitFile {
     static final String NAME = "commit";
 
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     static final int SHARD_FIELDS_FORMAT_VERSION = 2;
 
     private CommitFile() {}
@@ -62,8 +62,8 @@ final class CommitFile {
         }
         int length = bytes.length - Integer.BYTES;
         if (length < Integer.BYTES
-                || (LittleEndian.getInt(bytes, 0) != FORMAT_VERSION
-                        && LittleEndian.getInt(bytes, 0) != SHARD_FIELDS_FORMAT_VERSION)
+                || LittleEndian.getInt(bytes, 0) > FORMAT_VERSION
+                || LittleEndian.getInt(bytes, 0) < SHARD_FIELDS_FORMAT_VERSION
                 || LittleEndian.getInt(bytes, length) != Checksums.computeCrc32c(bytes, 0, length)) {
             throw directory.reportCorruption(NAME, "no valid checksum of formatVersion=" + FORMAT_VERSION);
         }

@@ -10,6 +10,7 @@ import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -115,6 +116,9 @@ public final class SearchField {
     }
 
     public Query newExistsQuery() {
+        if (untyped && getKind() == FieldKind.TEXT) {
+            return new TermQuery(new Term(indexedName, new BytesRef(KeyedFields.computePresencePrefix(mapping))));
+        }
         return keyedTerms == null
                 ? new FieldExistsQuery(getSearchableName())
                 : newTermRangeQuery(null, null, true, true);
@@ -228,6 +232,11 @@ public final class SearchField {
     }
 
     private String getSearchableName() {
+        requireSearchable();
+        return indexedName;
+    }
+
+    public void requireSearchable() {
         if (!mapping.isSearchable()) {
             throw new StoreException(
                     400,
@@ -235,6 +244,5 @@ public final class SearchField {
                     "Cannot search on field [" + getName() + "] of type [" + mapping.typeName()
                             + "] since it is not indexed.");
         }
-        return indexedName;
     }
 }

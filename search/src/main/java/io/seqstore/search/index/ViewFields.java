@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 
@@ -62,7 +63,7 @@ public record ViewFields(
         if (!untypedSegments.isEmpty()
                 && catalog.isPastLimit(path)
                 && (untypedPaths.hasPath(path) || untypedPaths.hasPath(Mapping.getParentPath(path)))) {
-            addUntypedVariants(path, variants);
+            variants.addAll(createUntypedVariants(path, kind -> hasUntypedValues(createDefaultField(path, kind))));
         }
         return variants;
     }
@@ -109,9 +110,36 @@ public record ViewFields(
                 }
             }
         }
+        forEachUntypedPath(prefix, path -> listUntypedNames(path).forEach(filter));
+    }
+
+    /** Passes the matching multi-fields of the untyped paths that do not match themselves, possibly more than once. */
+    public void forEachUntypedMultiField(String pattern, Consumer<String> consumer) {
+        forEachUntypedPath(getLiteralPrefix(pattern), path -> {
+            if (!Wildcards.matches(pattern, path)) {
+                listUntypedNames(path).stream()
+                        .filter(name -> Wildcards.matches(pattern, name))
+                        .forEach(consumer);
+            }
+        });
+    }
+
+    /** Returns {@code path} and the multi-fields that its untyped values can have. */
+    public List<String> listUntypedNames(String path) {
+        return streamCandidates(path).map(FieldMapping::name).distinct().toList();
+    }
+
+    public boolean isMultiField(SearchField field) {
+        String parentPath = Mapping.getParentPath(field.getName());
+        return field.isUntyped()
+                ? PathDictionary.ofUntypedPaths(untypedSegments).hasPath(parentPath)
+                        && listUntypedNames(parentPath).contains(field.getName())
+                : catalog.isMultiField(field.getMapping());
+    }
+
+    /** Passes the paths that start with {@code prefix}, or whose multi-fields can. */
+    private void forEachUntypedPath(String prefix, Consumer<String> expansion) {
         PathDictionary untypedPaths = PathDictionary.ofUntypedPaths(untypedSegments);
-        Consumer<String> expansion =
-                path -> streamCandidates(path).map(FieldMapping::name).forEach(filter);
         untypedPaths.forEachPath(prefix, expansion);
         if (untypedPaths.hasPath(Mapping.getParentPath(prefix))) {
             expansion.accept(Mapping.getParentPath(prefix));
@@ -175,16 +203,22 @@ public record ViewFields(
         return pattern.split("\\*", 2)[0];
     }
 
-    /** The dynamic templates may have changed since a value was indexed, so every kind is looked up. */
-    private void addUntypedVariants(String path, List<SearchField> variants) {
+    private boolean hasUntypedValues(FieldMapping field) {
+        return new PathDictionary(untypedSegments, KeyedFields.getSegmentField(field))
+                .hasPrefix(new BytesRef(KeyedFields.computePresencePrefix(field)));
+    }
+
+    private static FieldMapping createDefaultField(String path, FieldKind kind) {
+        return FieldCatalog.createField(path, kind.name().toLowerCase(Locale.ROOT));
+    }
+
+    /** The dynamic templates may have changed since a value was indexed, so {@code kindFilter} receives every kind. */
+    public List<SearchField> createUntypedVariants(String path, Predicate<FieldKind> kindFilter) {
+        List<SearchField> variants = new ArrayList<>();
         Map<FieldKind, FieldMapping> candidates = new EnumMap<>(FieldKind.class);
         for (FieldKind kind : FieldKind.values()) {
-            if (kind != FieldKind.UNINDEXED) {
-                FieldMapping field = FieldCatalog.createField(path, kind.name().toLowerCase(Locale.ROOT));
-                if (new PathDictionary(untypedSegments, KeyedFields.getSegmentField(field))
-                        .hasPrefix(new BytesRef(KeyedFields.computePrefix(field)))) {
-                    candidates.put(kind, field);
-                }
+            if (kind != FieldKind.UNINDEXED && kindFilter.test(kind)) {
+                candidates.put(kind, createDefaultField(path, kind));
             }
         }
         Stream.concat(streamCandidates(Mapping.getParentPath(path)), streamCandidates(path))
@@ -197,6 +231,7 @@ public record ViewFields(
             variants.add(SearchField.ofUntypedPath(
                     FieldMapping.parse(path, definition.put("index", true).put("doc_values", false))));
         }
+        return variants;
     }
 
     /** Returns the fields and multi-fields that the dynamic rules can give to values at {@code path}. */

@@ -4,15 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.Wildcards;
+import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the mapping of an unmapped value: type detection, then dynamic templates, then Elasticsearch's defaults. */
@@ -24,8 +26,8 @@ public final class DynamicRules {
                     .split(" "));
     private static final List<DateFormat> DEFAULT_DATE_FORMATS =
             List.of(DateFormat.DEFAULT, DateFormat.forPattern("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"));
-    private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
-    private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
+    private static final Pattern INTEGER = Pattern.compile("-?\\d+");
+    private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d*)?([eE][-+]?\\d+)?");
     private static final int MAX_DETECTED_LENGTH = 64;
     private static final String NAME_PLACEHOLDER = "{name}";
 
@@ -54,18 +56,24 @@ public final class DynamicRules {
      * The type of a JSON value, as {@code match_mapping_type} names it.
      *
      * @param dateFormat the format that detected a date
+     * @param unsigned whether an integer needs an {@code unsigned_long}
      */
-    public record ValueType(String name, @Nullable DateFormat dateFormat) {
+    public record ValueType(String name, @Nullable DateFormat dateFormat, boolean unsigned) {
         public static final ValueType STRING = new ValueType("string", null);
         public static final ValueType LONG = new ValueType("long", null);
         public static final ValueType DOUBLE = new ValueType("double", null);
         public static final ValueType BOOLEAN = new ValueType("boolean", null);
+        public static final ValueType UNSIGNED_LONG = new ValueType("long", null, true);
+
+        ValueType(String name, @Nullable DateFormat dateFormat) {
+            this(name, dateFormat, false);
+        }
     }
 
     /** Returns every type that a scalar can be detected as. */
     public List<ValueType> listValueTypes() {
-        List<ValueType> types =
-                new ArrayList<>(List.of(ValueType.STRING, ValueType.LONG, ValueType.DOUBLE, ValueType.BOOLEAN));
+        List<ValueType> types = new ArrayList<>(List.of(
+                ValueType.STRING, ValueType.LONG, ValueType.DOUBLE, ValueType.BOOLEAN, ValueType.UNSIGNED_LONG));
         dateFormats.forEach(format -> types.add(new ValueType("date", format)));
         return types;
     }
@@ -81,10 +89,7 @@ public final class DynamicRules {
             return ValueType.STRING;
         }
         if (NUMBER.matcher(text).matches()) {
-            if (!numericDetection) {
-                return ValueType.STRING;
-            }
-            return INTEGER.matcher(text).matches() ? ValueType.LONG : ValueType.DOUBLE;
+            return numericDetection && !text.endsWith(".") ? detectNumberType(text) : ValueType.STRING;
         }
         for (DateFormat format : dateFormats) {
             if (format.tryParse(text, ZoneOffset.UTC, false) != null) {
@@ -92,6 +97,35 @@ public final class DynamicRules {
             }
         }
         return ValueType.STRING;
+    }
+
+    /** An integer never gets a floating-point type, even if no integer type can hold it. */
+    public static ValueType detectNumberType(String number) {
+        if (!INTEGER.matcher(number).matches()) {
+            return ValueType.DOUBLE;
+        }
+        return number.length() <= MAX_DETECTED_LENGTH
+                        && !number.startsWith("-")
+                        && new BigInteger(number).bitLength() == Long.SIZE
+                ? ValueType.UNSIGNED_LONG
+                : ValueType.LONG;
+    }
+
+    /** Extends an integer or date field to all values of {@code valueType}, whatever their width or detected format. */
+    public FieldMapping widenField(FieldMapping field, ValueType valueType) {
+        if (field.kind().isDate() && valueType.dateFormat != null) {
+            return field.withParameter("format", appendDateFormats(field.dateFormat()));
+        }
+        return field.kind().isInteger() && valueType.name.equals("long")
+                ? field.withParameter("type", valueType.unsigned ? "unsigned_long" : "long")
+                : field;
+    }
+
+    String appendDateFormats(DateFormat first) {
+        return Stream.concat(Stream.of(first), dateFormats.stream())
+                .map(DateFormat::getPattern)
+                .distinct()
+                .collect(Collectors.joining("||"));
     }
 
     /** Returns the mapping for a value of {@code valueType} at the unmapped {@code path}. */
@@ -151,7 +185,7 @@ public final class DynamicRules {
         String typeName = switch (valueType.name) {
             case "string" -> "text";
             case "double" -> "float";
-            default -> valueType.name;
+            default -> valueType.unsigned ? "unsigned_long" : valueType.name;
         };
         ObjectNode definition = Json.MAPPER.createObjectNode().put("type", typeName);
         if (valueType.dateFormat != null && !valueType.dateFormat.equals(DateFormat.DEFAULT)) {
@@ -209,13 +243,9 @@ public final class DynamicRules {
     private static Predicate<String> compilePatterns(JsonNode patterns, boolean regex) {
         Predicate<String> predicate = _ -> false;
         for (String pattern : Mapping.readStrings(patterns)) {
-            String expression = regex
-                    ? pattern
-                    : Arrays.stream(pattern.split("\\*", -1))
-                            .map(Pattern::quote)
-                            .collect(Collectors.joining(".*"));
             try {
-                predicate = predicate.or(Pattern.compile(expression).asMatchPredicate());
+                predicate = predicate.or(
+                        regex ? new BoundedRegex(Pattern.compile(pattern)) : name -> Wildcards.matches(pattern, name));
             } catch (PatternSyntaxException e) {
                 throw Mapping.createError(
                         "dynamic template pattern [" + pattern + "] is invalid: " + e.getDescription());

@@ -113,6 +113,13 @@ public final class FieldCatalog {
         return field != null && field.isFlattened() ? field : null;
     }
 
+    /** Returns the formats in which a date field takes values: its own and, if it is dynamic, those of date detection. */
+    public String getInputDatePattern(FieldMapping field) {
+        return mapping.isDefined(field.name())
+                ? field.dateFormat().getPattern()
+                : mapping.getDynamicRules().appendDateFormats(field.dateFormat());
+    }
+
     public boolean isMultiField(FieldMapping field) {
         return getVariants(Mapping.getParentPath(field.name())).stream()
                 .anyMatch(parent -> parent.multiFields().contains(field));

@@ -1,6 +1,7 @@
 package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
@@ -122,6 +123,10 @@ public record FieldMapping(
                     "field [" + name + "] has ignore_above=" + getIgnoreAbove() + " and position_increment_gap="
                             + getPositionGap() + ", expected at least 0, and a gap of at most 10000");
         }
+    }
+
+    FieldMapping withParameter(String parameter, String value) {
+        return parse(name, definition.<ObjectNode>deepCopy().put(parameter, value));
     }
 
     /** Returns the name in the search index, where one path can hold values of several kinds. */

@@ -38,7 +38,19 @@ public final class KeyedFields {
 
     /** Returns the prefix of the terms of {@code field}. It is ASCII, so a term with a UTF-8 value is valid UTF-8. */
     public static byte[] computePrefix(FieldMapping field) {
-        long[] hash = StringHelper.murmurhash3_x64_128(new BytesRef(field.getIndexedName()));
+        return hashName(field.getIndexedName());
+    }
+
+    /**
+     * Returns a prefix of some term of every document with {@code field}. For a text it is the marker that takes the
+     * position of its start and of each stop word, and that no query on its tokens can match.
+     */
+    public static byte[] computePresencePrefix(FieldMapping field) {
+        return field.kind() == FieldKind.TEXT ? hashName(field.getIndexedName() + "#") : computePrefix(field);
+    }
+
+    private static byte[] hashName(String name) {
+        long[] hash = StringHelper.murmurhash3_x64_128(new BytesRef(name));
         byte[] prefix = new byte[PREFIX_BYTES];
         for (int index = 0; index < PREFIX_BYTES; index++) {
             prefix[index] = (byte) ((hash[index % 2] >>> (7 * (index / 2))) & 0x7F);

@@ -11,11 +11,10 @@ import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.index.segment.CachedPatternQuery;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
-import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.KeyedFields;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -24,70 +23,34 @@ import java.util.stream.Stream;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.automaton.RegExp;
 
 /** Creates the term-level queries. A query on a field with several variants matches in any of them. */
 public final class FieldQueries {
     /** The transition table that one state becomes, after conversion to UTF-8. */
-    private static final long AUTOMATON_STATE_BYTES = 1024;
+    static final long AUTOMATON_STATE_BYTES = 1024;
+
+    // These include the text of every value of their types.
+    private static final Automaton NUMBER_TEXTS = new RegExp("-?[0-9][0-9.]*").toAutomaton();
+    private static final Automaton DATE_TEXTS = new RegExp("[0-9][-0-9TtZz:.+/ ]*").toAutomaton();
+    private static final Automaton ADDRESS_TEXTS = new RegExp("[0-9a-f]*[.:][0-9a-f.:]*").toAutomaton();
+    private static final Automaton BOOLEAN_TEXTS = new RegExp("true|false").toAutomaton();
 
     private FieldQueries() {}
 
-    /**
-     * @param operand tells this query from others on the field, alike on every shard
-     * @param lenient whether a value that does not fit the field matches nothing instead of being an error
-     * @param factory throws status 400 if the value does not fit, and returns null if it has no terms
-     */
-    static @Nullable Query combineVariants(
-            QueryContext context,
-            String name,
-            String operand,
-            boolean lenient,
-            Function<SearchField, @Nullable Query> factory) {
-        context.countClauses(1);
-        List<SearchField> variants = context.getView().getFieldVariants(name);
-        rejectUnindexedMetadata(context, name);
-        String use = "query " + operand.hashCode() + " on " + name;
-        List<Query> queries = new ArrayList<>();
-        List<StoreException> errors = new ArrayList<>();
-        for (SearchField field : variants) {
-            try {
-                Query query = factory.apply(field);
-                if (query != null) {
-                    queries.add(query);
-                }
-            } catch (StoreException error) {
-                if (error.getStatus() != 400) {
-                    throw error;
-                }
-                errors.add(error);
-                queries.add(Queries.NONE);
-            }
-        }
-        // The variants of an untyped path differ between shards, so no value is an error for it.
-        if (!lenient && !variants.isEmpty() && !variants.getFirst().isUntyped()) {
-            if (errors.size() == variants.size()) {
-                context.reportTypeError(variants.getFirst(), use, errors.getFirst());
-            } else {
-                context.getFieldErrors().recordValidUse(use);
-            }
-        }
-        return variants.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, 0);
-    }
-
-    private static void rejectUnindexedMetadata(QueryContext context, String name) {
+    static void rejectUnindexedMetadata(QueryContext context, String name) {
         if (FieldCatalog.isMetadataName(name) && context.getView().getField(name) == null) {
             throw StoreException.ofIllegalArgument("this type of query is not supported on [" + name + "]");
         }
     }
 
-    private static Query createQuery(
-            QueryContext context, String name, String operand, Function<SearchField, @Nullable Query> factory) {
-        return requireNonNull(combineVariants(context, name, operand, false, factory));
+    private static Query createQuery(QueryContext context, String name, String operand, VariantQuery factory) {
+        return requireNonNull(FieldVariants.resolve(context, name).combineQueries(operand, false, factory));
     }
 
     static boolean isString(SearchField field) {
@@ -115,6 +78,15 @@ public final class FieldQueries {
                         field.getMapping().isSearchable() || field.getName().equals(pattern))
                 .map(SearchField::newExistsQuery)
                 .collect(Collectors.toCollection(ArrayList::new));
+        if (Wildcards.isPattern(pattern)) {
+            Set<String> names = new HashSet<>();
+            fields.forEachUntypedMultiField(pattern, name -> {
+                if (names.add(name)) {
+                    context.countClauses(1);
+                    fields.getVariants(name).forEach(field -> queries.add(field.newExistsQuery()));
+                }
+            });
+        }
         for (SearchField paths : fields.listPathFields()) {
             String escaped = TermPatterns.escapeWildcard(pattern).replace("\\*", "*");
             for (String pathPattern :
@@ -134,7 +106,54 @@ public final class FieldQueries {
         return isVirtualField(name)
                 ? createTermsQuery(context, name, List.of(value))
                 : createQuery(
-                        context, name, value.asText(), field -> matchValue(context, field, value, ZoneOffset.UTC));
+                        context,
+                        name,
+                        value.asText(),
+                        createEqualityQuery(
+                                context, value, field -> matchValue(context, field, value, ZoneOffset.UTC)));
+    }
+
+    /** Only strings have a case, so the other variants match as in a plain term query. */
+    static Query createCaseInsensitiveQuery(
+            QueryContext context, String name, JsonNode value, Function<String, Automaton> compiler) {
+        return isVirtualField(name)
+                ? createPatternQuery(context, name, "term", value.asText(), compiler)
+                : createQuery(
+                        context,
+                        name,
+                        "term" + value.asText(),
+                        createEqualityQuery(
+                                context,
+                                value,
+                                field -> isString(field)
+                                        ? matchPattern(
+                                                context,
+                                                field,
+                                                "term",
+                                                compiler.apply(field.normalizeTerm(value.asText())
+                                                        .utf8ToString()))
+                                        : matchValue(context, field, value, ZoneOffset.UTC)));
+    }
+
+    private static VariantQuery createEqualityQuery(
+            QueryContext context, JsonNode value, Function<SearchField, Query> factory) {
+        return new VariantQuery() {
+            @Override
+            public Query createQuery(SearchField field) {
+                return factory.apply(field);
+            }
+
+            @Override
+            public Query createSecondaryQuery(SearchField field, boolean isTypedOperand) {
+                return addNumericStrings(context, field, List.of(value), factory.apply(field));
+            }
+        };
+    }
+
+    /** Extends {@code query} to the strings of {@code field} that are the same number as one of {@code values}. */
+    static Query addNumericStrings(QueryContext context, SearchField field, List<JsonNode> values, Query query) {
+        Query numbers = NumericStringsQuery.matchValues(context, field, values);
+        return numbers.equals(Queries.NONE) ? query : new DisjunctionMaxQuery(List.of(query, numbers), 0);
     }
 
     static Query createTermsQuery(QueryContext context, String name, List<JsonNode> values) {
@@ -142,19 +161,33 @@ public final class FieldQueries {
         return switch (name) {
             case "_id" -> context.getView().newIdsQuery(texts);
             case "_index" -> context.createIndexQuery(indexName -> Wildcards.matchesAny(texts, indexName));
-            default ->
-                createQuery(
-                        context,
-                        name,
-                        texts.toString(),
-                        field -> isString(field)
-                                ? matchStrings(context, field, texts)
-                                : matchValues(context, field, values));
+            default -> {
+                FieldVariants variants = FieldVariants.resolve(context, name);
+                yield variants.combineValues(
+                        values, (field, value) -> validateValue(context, field, value), (field, accepted) -> {
+                            Query query = isString(field)
+                                    ? matchStrings(context, field, accepted)
+                                    : matchValues(context, field, accepted);
+                            return variants.isSecondaryString(field)
+                                    ? addNumericStrings(context, field, accepted, query)
+                                    : query;
+                        });
+            }
         };
     }
 
-    private static Query matchStrings(QueryContext context, SearchField field, List<String> texts) {
-        Set<BytesRef> terms = texts.stream().map(field::normalizeTerm).collect(Collectors.toSet());
+    private static void validateValue(QueryContext context, SearchField field, JsonNode value) {
+        if (field.getKind().isNumeric()) {
+            var _ = NumericRange.resolve(context, field, RangeBounds.ofValue(value, ZoneOffset.UTC));
+        } else if (field.getKind() == FieldKind.IP) {
+            var _ = matchAddress(context, field, value.asText());
+        }
+    }
+
+    private static Query matchStrings(QueryContext context, SearchField field, List<JsonNode> values) {
+        Set<BytesRef> terms = values.stream()
+                .map(value -> field.normalizeTerm(value.asText()))
+                .collect(Collectors.toSet());
         return new BudgetedTermsQuery(field.newTermsQuery(terms), context);
     }
 
@@ -165,8 +198,7 @@ public final class FieldQueries {
         List<BytesRef> addresses = new ArrayList<>();
         for (JsonNode value : values) {
             if (field.getKind().isNumeric()) {
-                NumericRange range =
-                        NumericRange.resolve(field, RangeBounds.ofValue(value, ZoneOffset.UTC), context.getNowMillis());
+                NumericRange range = NumericRange.resolve(context, field, RangeBounds.ofValue(value, ZoneOffset.UTC));
                 if (range.lower() == range.upper()) {
                     numbers.add(range.lower());
                 } else {
@@ -187,7 +219,7 @@ public final class FieldQueries {
 
     static Query matchValue(QueryContext context, SearchField field, JsonNode value, ZoneId zone) {
         if (field.getKind().isNumeric()) {
-            return NumericRange.resolve(field, RangeBounds.ofValue(value, zone), context.getNowMillis())
+            return NumericRange.resolve(context, field, RangeBounds.ofValue(value, zone))
                     .toQuery(context, field);
         }
         return field.getKind() == FieldKind.IP
@@ -219,39 +251,7 @@ public final class FieldQueries {
     static Query createRangeQuery(QueryContext context, String name, RangeBounds bounds) {
         return bounds.lower() == null && bounds.upper() == null
                 ? createExistsQuery(context, name)
-                : createQuery(context, name, bounds.toString(), field -> matchRange(context, field, bounds));
-    }
-
-    static Query matchRange(QueryContext context, SearchField field, RangeBounds bounds) {
-        if (field.getKind().isNumeric()) {
-            return NumericRange.resolve(field, bounds, context.getNowMillis()).toQuery(context, field);
-        }
-        // Comparing a number or a date with text that only shares its path would add false matches.
-        if (isSecondaryText(context, field) && (bounds.isNumeric() || bounds.isDate())) {
-            return Queries.NONE;
-        }
-        BytesRef lower = encodeBound(context, field, bounds.lower());
-        BytesRef upper = encodeBound(context, field, bounds.upper());
-        return new BudgetedTermsQuery(
-                field.newTermRangeQuery(lower, upper, bounds.includesLower(), bounds.includesUpper()), context);
-    }
-
-    private static boolean isSecondaryText(QueryContext context, SearchField field) {
-        if (field.isUntyped() || field.getMapping().equals(KeyedFields.UNTYPED_TEXT)) {
-            return field.getKind() == FieldKind.TEXT;
-        }
-        List<FieldMapping> variants = context.getView().getCatalog().getVariants(field.getName());
-        return !variants.isEmpty() && variants.getFirst().kind().isNumeric();
-    }
-
-    private static @Nullable BytesRef encodeBound(QueryContext context, SearchField field, @Nullable JsonNode bound) {
-        if (bound == null) {
-            return null;
-        }
-        context.reserveBytes(AUTOMATON_STATE_BYTES * bound.asText().length());
-        return field.getKind() == FieldKind.IP
-                ? ValueFormat.ofField(field, null, ZoneOffset.UTC).parseAddress(bound.asText())
-                : field.normalizeTerm(bound.asText());
+                : createQuery(context, name, bounds.toString(), new RangeQuery(context, _ -> bounds, false));
     }
 
     /** @param compiler receives {@code pattern} after the field's normalizer */
@@ -275,11 +275,20 @@ public final class FieldQueries {
 
     static Query matchPattern(QueryContext context, SearchField field, String queryType, Automaton automaton) {
         if (!isString(field)) {
-            throw new StoreException(
+            StoreException error = new StoreException(
                     400,
                     "query_shard_exception",
                     "Can only use " + queryType + " queries on keyword and text fields - not on [" + field.getName()
                             + "] which is of type [" + field.getMapping().typeName() + "]");
+            Automaton texts = switch (field.getKind()) {
+                case DATE, DATE_NANOS -> DATE_TEXTS;
+                case IP -> ADDRESS_TEXTS;
+                case BOOLEAN -> BOOLEAN_TEXTS;
+                default -> NUMBER_TEXTS;
+            };
+            throw Operations.isEmpty(Operations.intersection(automaton, texts))
+                    ? error
+                    : new VariantQuery.UnknownMatchException(error);
         }
         context.reserveBytes(AUTOMATON_STATE_BYTES * automaton.getNumStates());
         AutomatonQuery pattern = field.newAutomatonQuery(automaton);

@@ -56,6 +56,19 @@ public final class FieldTypes {
         assumptions.add(new Assumption(field, type, null));
     }
 
+    void recordPresence(String name) {
+        recordFormat(name, FieldFormat.ofType(ValueType.STRING));
+    }
+
+    /** Returns whether a shard is known to {@link #recordPresence record} {@code name}, and else assumes that none does. */
+    boolean isPresent(String name) {
+        if (formatsByField.containsKey(name)) {
+            return true;
+        }
+        assumeSortType(name, ValueType.BOOLEAN); // Any type but the recorded one.
+        return false;
+    }
+
     public boolean hasWrongAssumption() {
         return assumptions.stream()
                 .filter(assumption -> formatsByField.containsKey(assumption.field))

@@ -1,6 +1,8 @@
 package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -95,7 +97,7 @@ public final class HighlightTerms {
         return terms;
     }
 
-    public HighlightTerms selectField(SearchField field) {
+    public HighlightTerms selectField(SearchField field, boolean requiresFieldMatch) {
         HighlightTerms selection = new HighlightTerms();
         for (Clause clause : clauses) {
             if (clause.field.equals(field.getIndexedName())) {
@@ -103,6 +105,11 @@ public final class HighlightTerms {
                         .<Predicate<BytesRef>>map(matcher -> term -> matcher.test(field.toIndexedTerm(term)))
                         .toList();
                 selection.clauses.add(new Clause(clause.field, matchers, clause.positions, clause.slop));
+            } else if (!requiresFieldMatch
+                    || (field.isUntyped()
+                            && field.getKind() == FieldKind.TEXT
+                            && clause.field.equals(KeyedFields.UNTYPED_TEXT.getIndexedName()))) {
+                selection.clauses.add(clause);
             }
         }
         return selection;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Objects;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
@@ -15,9 +16,14 @@ import org.apache.lucene.util.NumericUtils;
 record NumericRange(long lower, long upper) {
     private static final NumericRange EMPTY = new NumericRange(0, -1);
 
-    static NumericRange resolve(SearchField field, RangeBounds bounds, long nowMillis) {
-        ValueFormat format =
-                ValueFormat.ofField(field, field.getKind().isDate() ? bounds.datePattern() : null, bounds.zone());
+    static NumericRange resolve(QueryContext context, SearchField field, RangeBounds bounds) {
+        long nowMillis = context.getNowMillis();
+        String datePattern = !field.getKind().isDate()
+                ? null
+                : Objects.requireNonNullElseGet(
+                        bounds.datePattern(),
+                        () -> context.getView().getCatalog().getInputDatePattern(field.getMapping()));
+        ValueFormat format = ValueFormat.ofField(field, datePattern, bounds.zone());
         BigDecimal lower = BigDecimal.valueOf(Long.MIN_VALUE);
         BigDecimal upper = BigDecimal.valueOf(Long.MAX_VALUE);
         if (bounds.lower() != null) {

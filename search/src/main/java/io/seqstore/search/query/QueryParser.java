@@ -191,7 +191,9 @@ public final class QueryParser {
                 yield text -> TermPatterns.compileRegexp(text, flags, ignoreCase);
             }
         };
-        return context -> FieldQueries.createPatternQuery(context, field, type, value.asText(), compiler);
+        return context -> type.equals("term")
+                ? FieldQueries.createCaseInsensitiveQuery(context, field, value, compiler)
+                : FieldQueries.createPatternQuery(context, field, type, value.asText(), compiler);
     }
 
     private static QueryDefinition parseFuzzy(String field, JsonFields fields) {

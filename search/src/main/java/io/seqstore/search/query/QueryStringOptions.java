@@ -59,15 +59,11 @@ record QueryStringOptions(
     }
 
     @Nullable
-    Query combineFields(
-            QueryContext context,
-            FieldPatterns fields,
-            String operand,
-            Function<SearchField, @Nullable Query> factory) {
+    Query combineFields(QueryContext context, FieldPatterns fields, String operand, VariantQuery factory) {
         return fields.combineFields(
                 context,
                 tieBreaker,
-                name -> FieldQueries.combineVariants(context, name, operand, leniency.test(context), factory));
+                name -> FieldVariants.resolve(context, name).combineQueries(operand, leniency.test(context), factory));
     }
 
     @Nullable
@@ -94,13 +90,12 @@ record QueryStringOptions(
                 tieBreaker,
                 name -> FieldQueries.isVirtualField(name)
                         ? FieldQueries.createPatternQuery(context, name, type, pattern, automata)
-                        : FieldQueries.combineVariants(
-                                context,
-                                name,
-                                type + pattern,
-                                leniency.test(context),
-                                field -> FieldQueries.matchPattern(
-                                        context, field, type, automata.apply(normalizeText(field, pattern)))));
+                        : FieldVariants.resolve(context, name)
+                                .combineQueries(
+                                        type + pattern,
+                                        leniency.test(context),
+                                        field -> FieldQueries.matchPattern(
+                                                context, field, type, automata.apply(normalizeText(field, pattern)))));
     }
 
     @Nullable

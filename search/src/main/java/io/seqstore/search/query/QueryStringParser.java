@@ -106,16 +106,16 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
                 context,
                 selectFields(name),
                 lower + " TO " + upper,
-                target -> FieldQueries.matchRange(
+                new RangeQuery(
                         context,
-                        target,
-                        new RangeBounds(
+                        target -> new RangeBounds(
                                 toBound(target, lower),
                                 includesLower,
                                 toBound(target, upper),
                                 includesUpper,
                                 null,
-                                options.zone())));
+                                options.zone()),
+                        options.leniency().test(context)));
     }
 
     private static @Nullable JsonNode toBound(SearchField target, @Nullable String text) {

@@ -14,7 +14,7 @@ record RangeBounds(
         boolean includesUpper,
         @Nullable String datePattern,
         ZoneId zone) {
-    private static final Pattern DATE_START = Pattern.compile("now($|[-+/])|\\d{4}[-/]\\d\\d");
+    private static final Pattern NUMBER_OR_DATE_START = Pattern.compile("now($|[-+/])|[-+]?\\.?\\d");
 
     static RangeBounds parse(JsonFields fields) {
         JsonNode lower = fields.getScalar("from");
@@ -39,15 +39,10 @@ record RangeBounds(
         return new RangeBounds(value, true, value, true, null, zone);
     }
 
-    /** Returns whether the bounds look like ISO dates or date math, or have a format. */
-    boolean isDate() {
+    boolean hasNumberOrDate() {
         return datePattern != null
                 || Stream.of(lower, upper)
-                        .allMatch(bound -> bound == null
-                                || DATE_START.matcher(bound.asText()).lookingAt());
-    }
-
-    boolean isNumeric() {
-        return Stream.of(lower, upper).allMatch(bound -> bound == null || !Double.isNaN(bound.asDouble(Double.NaN)));
+                        .anyMatch(bound -> bound != null
+                                && NUMBER_OR_DATE_START.matcher(bound.asText()).lookingAt());
     }
 }

@@ -43,8 +43,8 @@ final class TextQueries {
         fields.ignoreKeys("max_expansions");
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(
-                FieldQueries.combineVariants(
-                        context, name, "prefix" + text, false, field -> matchPhrasePrefix(context, field, text, slop)),
+                FieldVariants.resolve(context, name)
+                        .combineQueries("prefix" + text, false, field -> matchPhrasePrefix(context, field, text, slop)),
                 zeroTermsQuery);
     }
 
@@ -115,14 +115,37 @@ final class TextQueries {
         if (FieldQueries.isVirtualField(name)) {
             return FieldQueries.createTermQuery(context, name, TextNode.valueOf(text));
         }
-        return FieldQueries.combineVariants(
-                context,
-                name,
-                options.fuzziness().isExact() ? text : "fuzzy" + text,
-                options.leniency().test(context),
-                field -> FieldQueries.isString(field) || !options.fuzziness().isExact()
-                        ? matchText(context, field, text, options)
-                        : FieldQueries.matchValue(context, field, TextNode.valueOf(text), options.zone()));
+        return FieldVariants.resolve(context, name)
+                .combineQueries(
+                        options.fuzziness().isExact() ? text : "fuzzy" + text,
+                        options.leniency().test(context),
+                        new VariantQuery() {
+                            @Override
+                            public @Nullable Query createQuery(SearchField field) {
+                                return FieldQueries.isString(field)
+                                                || !options.fuzziness().isExact()
+                                        ? matchText(context, field, text, options)
+                                        : FieldQueries.matchValue(
+                                                context, field, TextNode.valueOf(text), options.zone());
+                            }
+
+                            @Override
+                            public @Nullable Query createSecondaryQuery(SearchField field, boolean isTypedOperand) {
+                                return isTypedOperand ? matchWholeValue(context, field, text) : createQuery(field);
+                            }
+                        });
+    }
+
+    /** A number, date or address is one value, so a text must have all of its tokens in order. Tokens have no sign. */
+    private static Query matchWholeValue(QueryContext context, SearchField field, String text) {
+        List<Token> tokens = analyzeQueryText(context, field, text);
+        Query query = tokens.size() > 1
+                ? field.newPhraseQuery(
+                        tokens.stream().map(Token::term).toList(),
+                        tokens.stream().mapToInt(Token::position).toArray(),
+                        0)
+                : field.newTermQuery(new BytesRef(QueryStringOptions.normalizeText(field, text)));
+        return FieldQueries.addNumericStrings(context, field, List.of(TextNode.valueOf(text)), query);
     }
 
     static List<Token> analyzeQueryText(QueryContext context, SearchField field, String text) {

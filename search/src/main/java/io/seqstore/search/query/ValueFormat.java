@@ -176,8 +176,12 @@ public final class ValueFormat {
         return Double.parseDouble(requireDecimal(text));
     }
 
+    static boolean isDecimal(String text) {
+        return DECIMAL.matcher(text.trim()).matches();
+    }
+
     private String requireDecimal(String text) {
-        if (!DECIMAL.matcher(text.trim()).matches()) {
+        if (!isDecimal(text)) {
             throw createParseError(text, null);
         }
         return text.trim();

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,9 +46,9 @@ class HitFieldsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            ["*"]            | {"id":[1],"labels.a":["2","x"],"late.b":[3,"y"]}
+            ["*"]            | {"id":[1],"labels.a":["2","x"],"late.b":[3,"y"],"late.b.keyword":["y"]}
             ["labels.*"]     | {"labels.a":["2","x"]}
-            ["late.b","la*"] | {"late.b":[3,"y"],"labels.a":["2","x"]}
+            ["late.b","la*"] | {"late.b":[3,"y"],"labels.a":["2","x"],"late.b.keyword":["y"]}
             """)
     void readsFlattenedKeysAndFieldsPastTheLimit(String patterns, String expectedJson) throws IOException {
         String mapping = "{\"properties\":{\"labels\":{\"type\":\"flattened\"}}}";
@@ -55,6 +56,13 @@ class HitFieldsTest {
                 {"id":1,"labels":{"a":[2,"x"]},"late":[{"b":3},{"b":"y"}]}""";
 
         assertThat(readFields(mapping, source, patterns, 1)).isEqualTo(expectedJson);
+    }
+
+    @Test
+    void omitsAnIgnoredInteger() throws IOException {
+        assertThat(readFields(
+                        "{\"properties\":{\"a\":{\"type\":\"integer\"}}}", "{\"a\":[1,3000000000]}", "[\"a\"]", 1))
+                .isEqualTo("{\"a\":[1]}");
     }
 
     private String readFields(String mapping, String source, String patterns, int fieldLimit) throws IOException {

@@ -3,6 +3,7 @@ package io.seqstore.search.index.document;
 import static io.seqstore.search.mapping.KeyedFields.PREFIX_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
@@ -30,7 +31,7 @@ final class KeyedSink implements DocumentSink {
 
     @Override
     public LongConsumer getLongConsumer(FieldMapping field) {
-        BytesConsumer values = addPrefix(field, KeyedFields.VALUES);
+        BytesConsumer values = addPrefix(KeyedFields.computePrefix(field), KeyedFields.VALUES);
         return value -> {
             NumericUtils.longToSortableBytes(value, number, 0);
             values.accept(number, 0, number.length);
@@ -40,14 +41,16 @@ final class KeyedSink implements DocumentSink {
     @Override
     public BytesConsumer getBytesConsumer(FieldMapping field) {
         if (field.kind() != FieldKind.TEXT) {
-            return addPrefix(field, KeyedFields.VALUES);
+            return addPrefix(KeyedFields.computePrefix(field), KeyedFields.VALUES);
         }
         Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
-        BytesConsumer textStarts = addPrefix(field, KeyedFields.TEXT_STARTS);
-        BytesConsumer tokens = addPrefix(field, KeyedFields.TOKENS);
+        byte[] marker = KeyedFields.computePresencePrefix(field);
+        BytesConsumer textStarts = addPrefix(marker, KeyedFields.TEXT_STARTS);
+        BytesConsumer stopWords = addPrefix(marker, KeyedFields.TOKENS);
+        BytesConsumer tokens = addPrefix(KeyedFields.computePrefix(field), KeyedFields.TOKENS);
         return (bytes, offset, length) -> {
             textStarts.accept(bytes, offset, 0);
-            passTokens(analyzer, new String(bytes, offset, length, UTF_8), tokens);
+            passTokens(analyzer, new String(bytes, offset, length, UTF_8), tokens, stopWords);
         };
     }
 
@@ -56,17 +59,17 @@ final class KeyedSink implements DocumentSink {
         target.finishDocument();
     }
 
-    /** An empty token takes the position of each stop word. */
-    private static void passTokens(Analyzer analyzer, String text, BytesConsumer tokens) {
+    private static void passTokens(Analyzer analyzer, String text, BytesConsumer tokens, BytesConsumer stopWords) {
         try (TokenStream stream = analyzer.tokenStream("", text)) {
             TermToBytesRefAttribute termAttribute = stream.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
             stream.reset();
             while (stream.incrementToken()) {
                 BytesRef token = termAttribute.getBytesRef();
-                for (int remaining = increment.getPositionIncrement() - 1; remaining >= 0; remaining--) {
-                    tokens.accept(token.bytes, token.offset, remaining == 0 ? token.length : 0);
+                for (int remaining = increment.getPositionIncrement() - 1; remaining > 0; remaining--) {
+                    stopWords.accept(token.bytes, token.offset, 0);
                 }
+                tokens.accept(token.bytes, token.offset, token.length);
             }
             stream.end();
         } catch (IOException e) {
@@ -75,8 +78,7 @@ final class KeyedSink implements DocumentSink {
     }
 
     /** The returned consumer needs no padding after its input. */
-    private BytesConsumer addPrefix(FieldMapping field, FieldMapping segmentField) {
-        byte[] prefix = KeyedFields.computePrefix(field);
+    private BytesConsumer addPrefix(byte[] prefix, FieldMapping segmentField) {
         BytesConsumer consumer = target.getBytesConsumer(segmentField);
         return (bytes, offset, length) -> {
             term = ArrayUtil.growNoCopy(term, PREFIX_BYTES + length + PADDING_BYTES);

@@ -89,7 +89,8 @@ final class PathResolver {
     private void assignRole(PathNode node) {
         String path = node.path;
         // A dotted name stands for objects too.
-        for (int dot = path.indexOf('.'); dot > 0; dot = path.indexOf('.', dot + 1)) {
+        int depth = 0;
+        for (int dot = path.indexOf('.'); dot > 0 && depth++ < Mapping.MAX_DEPTH; dot = path.indexOf('.', dot + 1)) {
             addContainer(path.substring(0, dot));
         }
         Role role = selectRole(path);

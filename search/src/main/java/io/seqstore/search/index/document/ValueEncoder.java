@@ -1,5 +1,6 @@
 package io.seqstore.search.index.document;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.mapping.FieldKind;
@@ -10,6 +11,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
@@ -17,11 +19,13 @@ import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Converts JSON values to the encoding of one field, with Elasticsearch's coercions, and passes them to the sink. */
-final class ValueEncoder {
+public final class ValueEncoder {
     private static final int MAX_NUMBER_LENGTH = 1000;
 
     /** Rejects most other strings without the cost of an exception. */
     private static final Pattern NUMBER_CHARACTERS = Pattern.compile("[\\x00- ]*+[-+]?\\.?\\d[-+.\\w]*+[\\x00- ]*+");
+
+    private static final Pattern DECIMAL_CHARACTERS = Pattern.compile("[\\x00- ]*+[-+]?\\.?\\d[-+.eE\\d]*+[\\x00- ]*+");
 
     final FieldMapping field;
     final ValueEncoder[] multiFields;
@@ -30,6 +34,7 @@ final class ValueEncoder {
     private final LongConsumer longs;
     private final BytesConsumer strings;
     private final boolean coercing;
+    private final boolean acceptsJavaLiterals;
     private final boolean lowercased;
     private final boolean isoTimestamps;
     private final @Nullable JsonScalar nullValue;
@@ -39,9 +44,17 @@ final class ValueEncoder {
     private final long maximum;
     private final IsoTimestampParser timestampParser = new IsoTimestampParser();
 
-    /** @param sink null to validate values without indexing them */
-    ValueEncoder(FieldMapping field, @Nullable DocumentSink sink) {
+    ValueEncoder(FieldMapping field, DocumentSink sink) {
+        this(field, sink, true);
+    }
+
+    /**
+     * @param sink null to validate values without indexing them
+     * @param explicit false for a dynamic field, in which a string such as "7d" stays text
+     */
+    ValueEncoder(FieldMapping field, @Nullable DocumentSink sink, boolean explicit) {
         this.field = field;
+        acceptsJavaLiterals = explicit && !field.typeName().endsWith("long");
         kind = field.isSearchable() ? field.kind() : FieldKind.UNINDEXED;
         longs = sink != null && kind.isNumeric() ? sink.getLongConsumer(field) : _ -> {};
         strings = sink == null || kind.isNumeric() || kind == FieldKind.UNINDEXED
@@ -62,8 +75,18 @@ final class ValueEncoder {
         };
         minimum = -maximum - 1;
         multiFields = field.multiFields().stream()
-                .map(multiField -> new ValueEncoder(multiField, sink))
+                .map(multiField -> new ValueEncoder(multiField, sink, explicit))
                 .toArray(ValueEncoder[]::new);
+    }
+
+    /** Returns a test of whether {@code field} can hold a scalar. It is not thread-safe. */
+    public static Predicate<JsonNode> createValidator(FieldMapping field, boolean explicit) {
+        ValueEncoder encoder = new ValueEncoder(field, null, explicit);
+        return value -> {
+            JsonScalar scalar = JsonScalar.ofString(value.asText());
+            scalar.type = value.isNumber() ? ScalarType.DECIMAL : ScalarType.STRING;
+            return encoder.encodeValue(scalar);
+        };
     }
 
     int getValueLength(JsonScalar value) {
@@ -170,8 +193,8 @@ final class ValueEncoder {
     }
 
     /**
-     * Elasticsearch reads a string as Java does: with surrounding white space, a type suffix, or hexadecimal or non-ASCII
-     * digits. It casts NaN to an integer of up to 32 bits.
+     * Elasticsearch accepts surrounding white space and non-ASCII digits and, except in 64-bit integers, Java's type
+     * suffixes and hexadecimal digits. It casts NaN to an integer of up to 32 bits.
      */
     private double parseUnusualNumber(JsonScalar value) {
         String text = value.length > MAX_NUMBER_LENGTH ? "" : value.getText();
@@ -182,7 +205,11 @@ final class ValueEncoder {
             return new BigInteger(text).doubleValue();
         }
         try {
-            return NUMBER_CHARACTERS.matcher(text).matches() ? Double.parseDouble(text) : Double.NaN;
+            return (acceptsJavaLiterals ? NUMBER_CHARACTERS : DECIMAL_CHARACTERS)
+                            .matcher(text)
+                            .matches()
+                    ? Double.parseDouble(text)
+                    : Double.NaN;
         } catch (NumberFormatException _) {
             return Double.NaN;
         }

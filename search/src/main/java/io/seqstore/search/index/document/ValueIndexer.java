@@ -118,7 +118,7 @@ final class ValueIndexer {
     private @Nullable ValueType detectType(PathNode node, JsonScalar value) {
         return switch (value.type) {
             case INTEGER -> ValueType.LONG;
-            case DECIMAL -> ValueType.DOUBLE;
+            case DECIMAL -> DynamicRules.detectNumberType(value.getText());
             case BOOLEAN -> ValueType.BOOLEAN;
             case STRING -> rules.detectType(value.getText());
             case NULL ->
@@ -159,17 +159,20 @@ final class ValueIndexer {
 
     private Fallback createFallback(PathNode node, ValueType valueType) {
         FieldMapping field = rules.createField(node.path, valueType);
-        FieldMapping variant = types.findVariant(node.path, field.kind());
-        if (variant != null || (node.encoder != null && types.proposeField(field))) {
-            return new Fallback(createEncoder(node, variant != null ? variant : field, sink), false);
+        FieldMapping widened = rules.widenField(field, valueType);
+        FieldMapping variant = types.findVariant(node.path, widened.kind());
+        if (variant != null
+                || (node.encoder != null && types.proposeField(field.kind() == widened.kind() ? field : widened))) {
+            return new Fallback(
+                    createEncoder(node, variant != null ? rules.widenField(variant, valueType) : widened, sink), false);
         }
         return types.selectUntyped(node.path)
-                ? new Fallback(createEncoder(node, field, keyedSink), true)
+                ? new Fallback(createEncoder(node, widened, keyedSink), true)
                 : new Fallback(null, false);
     }
 
     private static ValueEncoder createEncoder(PathNode node, FieldMapping field, DocumentSink target) {
-        return new ValueEncoder(field, node.hiddenByNesting ? null : target);
+        return new ValueEncoder(field, node.hiddenByNesting ? null : target, node.role == Role.EXPLICIT);
     }
 
     /** The values of an array are consecutive, so a long path is counted once. */

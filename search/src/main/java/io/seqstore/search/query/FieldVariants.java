@@ -1,0 +1,166 @@
+package io.seqstore.search.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The variants of a queried field. A query matches in any of them, and fails if it fits none, or if the type of the field
+ * cannot tell whether it matches.
+ */
+record FieldVariants(QueryContext context, String name, List<SearchField> fields) {
+    static FieldVariants resolve(QueryContext context, String name) {
+        context.countClauses(1);
+        List<SearchField> fields = context.getView().getFieldVariants(name);
+        FieldQueries.rejectUnindexedMetadata(context, name);
+        return new FieldVariants(
+                context,
+                name,
+                !fields.isEmpty() && fields.getFirst().isUntyped() ? listUntypedVariants(context, fields) : fields);
+    }
+
+    /** Adds the kinds that the path has in other shards, so that every shard reads the query alike. Strings are last. */
+    private static List<SearchField> listUntypedVariants(QueryContext context, List<SearchField> localFields) {
+        String path = localFields.getFirst().getName();
+        String prefix = "_untyped#" + context.getIndex().name() + "#" + path + "#";
+        localFields.forEach(field -> context.getFieldTypes().recordPresence(prefix + field.getKind()));
+        return context
+                .getView()
+                .getFields()
+                .createUntypedVariants(path, kind -> context.getFieldTypes().isPresent(prefix + kind))
+                .stream()
+                .sorted(Comparator.comparing(FieldQueries::isString))
+                .toList();
+    }
+
+    boolean isSecondaryString(SearchField field) {
+        return FieldQueries.isString(field)
+                && !FieldQueries.isString(fields.getFirst())
+                && fields.getFirst().getMapping().isSearchable();
+    }
+
+    /**
+     * Returns null if the operand has no terms.
+     *
+     * @param operand tells this query from others on the field, alike on every shard
+     * @param lenient whether an operand that does not fit matches nothing instead of being an error
+     */
+    @Nullable
+    Query combineQueries(String operand, boolean lenient, VariantQuery factory) {
+        List<Query> queries = new ArrayList<>();
+        List<SearchField> acceptingFields = new ArrayList<>();
+        StoreException typeError = null;
+        for (SearchField field : fields.stream()
+                .sorted(Comparator.comparing(this::isSecondaryString))
+                .toList()) {
+            try {
+                Query query = isSecondaryString(field)
+                        ? factory.createSecondaryQuery(
+                                field, !acceptingFields.stream().allMatch(FieldQueries::isString))
+                        : factory.createQuery(field);
+                acceptingFields.add(field);
+                if (query != null) {
+                    queries.add(query);
+                }
+            } catch (StoreException error) {
+                requireBadRequest(error);
+                typeError = field.equals(fields.getFirst()) ? error : typeError;
+                queries.add(Queries.NONE);
+            }
+        }
+        if (!lenient && !fields.isEmpty()) {
+            // No variant of an untyped path is its type, and a boolean lies in no range of numbers or dates.
+            boolean isTypeRequired = typeError instanceof VariantQuery.UnknownMatchException
+                    && !fields.getFirst().isUntyped()
+                    && (fields.getFirst().getKind() != FieldKind.BOOLEAN
+                            || acceptingFields.stream().allMatch(FieldQueries::isString));
+            boolean isDate =
+                    acceptingFields.stream().anyMatch(field -> field.getKind().isDate());
+            recordOutcome(
+                    operand, isDate ? null : operand, acceptingFields.isEmpty() || isTypeRequired ? typeError : null);
+        }
+        return fields.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, 0);
+    }
+
+    /**
+     * Matches any of {@code values}. Each variant receives those that fit it, and each value must fit some variant.
+     *
+     * @param validator throws status 400 if the value does not fit the variant
+     */
+    Query combineValues(
+            List<JsonNode> values,
+            BiConsumer<SearchField, JsonNode> validator,
+            BiFunction<SearchField, List<JsonNode>, Query> factory) {
+        List<Query> queries = new ArrayList<>();
+        Map<JsonNode, StoreException> errorsByValue = new LinkedHashMap<>();
+        Set<JsonNode> nonDateValues = new LinkedHashSet<>(values);
+        for (SearchField field : fields) {
+            List<JsonNode> acceptedValues = new ArrayList<>();
+            for (JsonNode value : values) {
+                try {
+                    field.requireSearchable();
+                    validator.accept(field, value);
+                    acceptedValues.add(value);
+                    errorsByValue.remove(value);
+                } catch (StoreException error) {
+                    requireBadRequest(error);
+                    if (field.equals(fields.getFirst())) {
+                        errorsByValue.put(value, error);
+                    }
+                }
+            }
+            if (field.getKind().isDate()) {
+                acceptedValues.forEach(nonDateValues::remove);
+            }
+            if (!acceptedValues.isEmpty()) {
+                queries.add(factory.apply(field, acceptedValues));
+            }
+        }
+        if (!fields.isEmpty()) {
+            recordOutcome(
+                    values.stream().map(JsonNode::asText).toList().toString(),
+                    nonDateValues.stream().map(JsonNode::asText).toList().toString(),
+                    errorsByValue.values().stream().findFirst().orElse(null));
+        }
+        return Objects.requireNonNullElse(Queries.selectBestMatch(queries, 0), Queries.NONE);
+    }
+
+    /**
+     * A dynamic field that cannot hold a value has no document with it, so that error counts only if no index accepts the
+     * value. That is not so for a date in the format of another index.
+     *
+     * @param nonDateOperand the part of {@code operand} that this index does not read as a date
+     */
+    private void recordOutcome(String operand, @Nullable String nonDateOperand, @Nullable StoreException error) {
+        SearchField type = fields.getFirst();
+        String use = "query " + operand.hashCode() + " on " + name;
+        String nonDateUse = "non-date query " + Objects.hashCode(nonDateOperand) + " on " + name;
+        if (error == null) {
+            context.getFieldErrors().recordValidUse(use);
+            context.getFieldErrors().recordValidUse(nonDateUse);
+        } else if (error instanceof VariantQuery.UnknownMatchException) {
+            context.reportTypeError(type, "unanswerable " + use, error);
+        } else if (!type.isUntyped()) {
+            context.reportTypeError(type, type.getKind().isDate() ? nonDateUse : use, error);
+        }
+    }
+
+    private static void requireBadRequest(StoreException error) {
+        if (error.getStatus() != 400) {
+            throw error;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.seqstore.search.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.KeyedFields;
+import java.time.ZoneOffset;
+import java.util.function.Function;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** A range on one variant. Strings beside numbers or dates are not compared as text, which would add false matches. */
+record RangeQuery(QueryContext context, Function<SearchField, RangeBounds> boundsByField, boolean lenient)
+        implements VariantQuery {
+    @Override
+    public Query createQuery(SearchField field) {
+        RangeBounds bounds = boundsByField.apply(field);
+        if (field.getMapping().equals(KeyedFields.UNTYPED_TEXT) && bounds.hasNumberOrDate()) {
+            return Queries.NONE;
+        }
+        try {
+            return field.getKind().isNumeric()
+                    ? NumericRange.resolve(context, field, bounds).toQuery(context, field)
+                    : new BudgetedTermsQuery(
+                            field.newTermRangeQuery(
+                                    encodeBound(field, bounds.lower()),
+                                    encodeBound(field, bounds.upper()),
+                                    bounds.includesLower(),
+                                    bounds.includesUpper()),
+                            context);
+        } catch (StoreException error) {
+            throw error.getStatus() == 400 ? new UnknownMatchException(error) : error;
+        }
+    }
+
+    @Override
+    public Query createSecondaryQuery(SearchField field, boolean isTypedOperand) {
+        RangeBounds bounds = boundsByField.apply(field);
+        if (isTypedOperand) {
+            return NumericStringsQuery.matchRange(context, field, bounds);
+        }
+        if (lenient && !bounds.hasNumberOrDate()) {
+            return createQuery(field);
+        }
+        throw StoreException.ofIllegalArgument("the bounds do not fit the type of field [" + field.getName() + "]");
+    }
+
+    private @Nullable BytesRef encodeBound(SearchField field, @Nullable JsonNode bound) {
+        if (bound == null) {
+            return null;
+        }
+        context.reserveBytes(FieldQueries.AUTOMATON_STATE_BYTES * bound.asText().length());
+        return field.getKind() == FieldKind.IP
+                ? ValueFormat.ofField(field, null, ZoneOffset.UTC).parseAddress(bound.asText())
+                : field.normalizeTerm(bound.asText());
+    }
+}

@@ -1,6 +1,5 @@
 package io.seqstore.controller.state;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -13,6 +12,7 @@ import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.PlacementRule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -176,7 +176,8 @@ final class ShardController {
         List<ShardMetadata> keptShards = new ArrayList<>();
         shards.forEach(shard -> (canDoWithout(shard, nodeName) ? releasedShards : keptShards).add(shard));
         // A started primary is about to remove the copy, after which the whole node can be removed.
-        if (!keptShards.isEmpty() && (releasedShards.isEmpty() || shards.stream().allMatch(metadata::hasStartedPrimary))) {
+        if (!keptShards.isEmpty()
+                && (releasedShards.isEmpty() || shards.stream().allMatch(metadata::hasStartedPrimary))) {
             throw StoreException.ofIllegalArgument("node [" + nodeName + "] may hold the last copy of "
                     + metadata.describeShard(keptShards.getFirst().shardId()));
         }

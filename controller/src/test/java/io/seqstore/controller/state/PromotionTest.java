@@ -1,20 +1,20 @@
 package io.seqstore.controller.state;
 
-import io.seqstore.common.metadata.NodeDescriptor;
-import io.seqstore.common.Endpoint;
-import io.seqstore.common.metadata.MetadataChange;
-import io.seqstore.common.ShardId;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.PromotionAdvisor;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -167,7 +167,11 @@ class PromotionTest {
         Endpoint endpoint = new Endpoint("clone", 9300);
         Command registration = new Command.RegisterNode(
                 new NodeDescriptor(primary, "rack-0", "clone", endpoint, endpoint, false, true),
-                incarnation, -1, "disk", incarnation, 0);
+                incarnation,
+                -1,
+                "disk",
+                incarnation,
+                0);
 
         assertThatThrownBy(() -> cluster.applyCommand(registration)).hasMessageContaining("is in use");
 

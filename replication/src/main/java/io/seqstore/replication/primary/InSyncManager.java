@@ -1,6 +1,7 @@
 package io.seqstore.replication.primary;
 
 import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;

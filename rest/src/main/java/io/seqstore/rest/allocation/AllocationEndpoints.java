@@ -101,7 +101,10 @@ public final class AllocationEndpoints {
     }
 
     private static RestResponse renderRemoval(ClusterMetadata metadata, String nodeName) {
-        ObjectNode body = Json.MAPPER.createObjectNode().put("acknowledged", true).put("removed", metadata.findNode(nodeName) == null);
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("acknowledged", true)
+                .put("removed", metadata.findNode(nodeName) == null);
         ArrayNode keptCopies = body.putArray("kept_copies");
         metadata.getShards().stream()
                 .filter(shard -> shard.findAssignedCopy(nodeName) != null)

@@ -262,6 +262,4 @@ class EligibleCopyScenarioTest extends Scenario {
     private List<String> getEligibleNodes() {
         return getShard().eligibleCopies().stream().map(InSyncCopy::nodeName).toList();
     }
-
-
 }

@@ -38,10 +38,6 @@ final class PeerConditionMonitor {
         return conditions;
     }
 
-    boolean isOverloaded() {
-        return conditions.overloaded();
-    }
-
     Set<String> getImpairedPeers() {
         return conditions.impairedPeers();
     }

@@ -84,11 +84,9 @@ public final class AllocationEndpoints {
     }
 
     private CompletableFuture<RestResponse> removeNode(RestRequest request) {
-        String nodeName = getNodeName(request);
+        String nodeName = controller.getMetadata().getNode(getNodeName(request)).name();
         return controller
-                .fetchLatestMetadata()
-                .thenApply(metadata -> metadata.getNode(nodeName))
-                .thenCompose(_ -> controller.changeVoters(null, null))
+                .changeVoters(null, null)
                 .thenCompose(membership -> {
                     if (membership.voters().stream()
                             .anyMatch(voter -> voter.name().equals(nodeName))) {
@@ -97,20 +95,7 @@ public final class AllocationEndpoints {
                     }
                     return controller.executeCommand(new Command.RemoveNode(nodeName));
                 })
-                .thenApplyAsync(metadata -> renderRemoval(metadata, nodeName));
-    }
-
-    private static RestResponse renderRemoval(ClusterMetadata metadata, String nodeName) {
-        ObjectNode body = Json.MAPPER
-                .createObjectNode()
-                .put("acknowledged", true)
-                .put("removed", metadata.findNode(nodeName) == null);
-        ArrayNode keptCopies = body.putArray("kept_copies");
-        metadata.getShards().stream()
-                .filter(shard -> shard.findAssignedCopy(nodeName) != null)
-                .limit(MAX_LISTED_SHARDS)
-                .forEach(shard -> keptCopies.add(metadata.describeShard(shard.shardId())));
-        return RestResponse.ofJson(body);
+                .thenApply(metadata -> RestResponse.ofAcknowledged());
     }
 
     private CompletableFuture<RestResponse> changeVoters(RestRequest request) {

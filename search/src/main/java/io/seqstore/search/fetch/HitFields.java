@@ -36,7 +36,6 @@ final class HitFields {
     private record SourceField(
             FieldMapping mapping,
             boolean untyped,
-            boolean includesObjects,
             Predicate<JsonNode> validator,
             SourceValues values,
             ValueFormat inputFormat,
@@ -51,7 +50,6 @@ final class HitFields {
         }
     }
 
-    final HitBudget budget;
     private final QueryContext context;
     private final FieldGroup rootGroup = new FieldGroup("");
     private final Map<String, DocValueField> docValueFields = new LinkedHashMap<>();
@@ -65,7 +63,6 @@ final class HitFields {
 
     HitFields(FetchOptions options, QueryContext context) {
         this.context = context;
-        budget = new HitBudget(context);
         this.unmappedPatterns = options.fields().stream()
                 .filter(FetchOptions.FieldRequest::includesUnmapped)
                 .map(FetchOptions.FieldRequest::pattern)
@@ -105,7 +102,6 @@ final class HitFields {
                 .map(field -> new SourceField(
                         field.getMapping(),
                         field.isUntyped(),
-                        field.getMapping().isFlattened() && name.equals(request.pattern()),
                         ValueEncoder.createValidator(
                                 field.getMapping(),
                                 view.getCatalog().getMapping().isDefined(field.getName())),
@@ -122,7 +118,7 @@ final class HitFields {
 
     /** Adds the requested flattened keys and untyped paths of {@code source}. */
     private void collectKeyedFields(JsonNode source, FieldGroup group) {
-        for (String name : SourceValues.listKeyedNames(source, context.getView().getFields(), budget)) {
+        for (String name : SourceValues.listKeyedNames(source, context.getView().getFields())) {
             keyedRequests.stream()
                     .filter(request ->
                             !rootGroup.fields.containsKey(name) && Wildcards.matches(request.pattern(), name))
@@ -203,9 +199,6 @@ final class HitFields {
                 && Wildcards.matchesAny(unmappedPatterns, path)
                 && !FieldCatalog.isMetadataName(path)
                 && context.getView().getFieldVariants(path).isEmpty()) {
-            if (!fields.has(path)) {
-                budget.reserveValue(path.length());
-            }
             fields.withArrayProperty(path).add(node);
         }
     }
@@ -219,14 +212,6 @@ final class HitFields {
                         .values
                         .extractValues(object, group.prefix)
                         .forEach(value -> appendSourceValue(variants, value, output));
-                String path = variants.getFirst().mapping.name();
-                if (variants.getFirst().includesObjects && path.startsWith(group.prefix)) {
-                    SourceValues.visitNodes(object, path.substring(group.prefix.length()), node -> {
-                        if (node.isObject()) {
-                            output.add(node);
-                        }
-                    });
-                }
             }
         });
         group.children.forEach((path, child) -> {
@@ -252,7 +237,6 @@ final class HitFields {
                             : TypedValue.ofNumber(type, value),
                     field.format,
                     output);
-            budget.reserveValue(output.get(index).asText().length());
         }
         return output;
     }
@@ -277,10 +261,6 @@ final class HitFields {
                     output.add((float) parsed.toDouble());
                 } else {
                     appendValue(parsed, variant.outputFormat, output);
-                    if (kind.isDate()) {
-                        budget.reserveValue(
-                                output.get(output.size() - 1).asText().length());
-                    }
                 }
                 return;
             } catch (StoreException _) {

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.DocValues;
@@ -156,14 +155,12 @@ public final class SearchField {
     }
 
     /** For TEXT. {@code positions} has one ascending entry per term. */
-    public Query newPhraseQuery(List<BytesRef> terms, int[] positions, int slop, LongConsumer budget) {
-        // Lucene's matcher requires the first position to be 0, also after a leading stop word.
+    public Query newPhraseQuery(List<BytesRef> terms, int[] positions, int slop) {
         PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(slop);
         for (int index = 0; index < positions.length; index++) {
-            builder.add(
-                    new Term(getSearchableName(), toIndexedTerm(terms.get(index))), positions[index] - positions[0]);
+            builder.add(new Term(getSearchableName(), toIndexedTerm(terms.get(index))), positions[index]);
         }
-        return applyScoring(ExactPhraseQuery.optimizePhrase(builder.build(), budget));
+        return applyScoring(ExactPhraseQuery.optimizePhrase(builder.build()));
     }
 
     /** For numeric kinds. Both bounds are inclusive. */

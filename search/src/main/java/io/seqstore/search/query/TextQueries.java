@@ -143,8 +143,7 @@ final class TextQueries {
                 ? field.newPhraseQuery(
                         tokens.stream().map(Token::term).toList(),
                         tokens.stream().mapToInt(Token::position).toArray(),
-                        0,
-                        context::reserveBytes)
+                        0)
                 : field.newTermQuery(new BytesRef(QueryStringOptions.normalizeText(field, text)));
         return FieldQueries.addNumericStrings(context, field, List.of(TextNode.valueOf(text)), query);
     }
@@ -166,7 +165,7 @@ final class TextQueries {
                 throw new IllegalArgumentException("a phrase with [slop] has [" + terms.size()
                         + "] terms, which exceeds the limit of [" + MAX_SLOPPY_TERM_COUNT + "]");
             }
-            return field.newPhraseQuery(terms, positions, options.slop(), context::reserveBytes);
+            return field.newPhraseQuery(terms, positions, options.slop());
         }
         List<Query> clauses = terms.stream()
                 .map(term -> options.fuzziness().isExact()

@@ -1,7 +1,6 @@
 package io.seqstore.search.index.segment;
 
 import java.io.IOException;
-import java.util.function.LongConsumer;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
@@ -14,16 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class ExactPhraseQuery extends Query {
     private final PhraseQuery phrase;
 
-    private final LongConsumer budget;
-
-    private ExactPhraseQuery(PhraseQuery phrase, LongConsumer budget) {
+    private ExactPhraseQuery(PhraseQuery phrase) {
         this.phrase = phrase;
-        this.budget = budget;
     }
 
-    /** Returns the fastest equivalent of {@code phrase}. {@code budget} receives the size of each buffer before it is allocated. */
-    public static Query optimizePhrase(PhraseQuery phrase, LongConsumer budget) {
-        return phrase.getSlop() == 0 && phrase.getTerms().length > 1 ? new ExactPhraseQuery(phrase, budget) : phrase;
+    /** Returns the fastest equivalent of {@code phrase}. */
+    public static Query optimizePhrase(PhraseQuery phrase) {
+        return phrase.getSlop() == 0 && phrase.getTerms().length > 1 ? new ExactPhraseQuery(phrase) : phrase;
     }
 
     @Override
@@ -35,7 +31,7 @@ public final class ExactPhraseQuery extends Query {
 
     @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
-        return new ExactPhraseWeight(this, phrase, searcher, scoreMode, boost, budget);
+        return new ExactPhraseWeight(this, phrase, searcher, scoreMode, boost);
     }
 
     @Override

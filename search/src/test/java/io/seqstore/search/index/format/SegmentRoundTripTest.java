@@ -102,7 +102,7 @@ class SegmentRoundTripTest {
             assertArrayEquals(occurrences, iterated.build().toArray());
 
             LongStream.Builder decoded = LongStream.builder();
-            OccurrenceCursor cursor = new OccurrenceCursor(terms, 0, _ -> {});
+            OccurrenceCursor cursor = new OccurrenceCursor(terms, 0);
             while (cursor.loadBlock(0)) {
                 Arrays.stream(cursor.occurrences, 0, cursor.count).forEach(decoded);
             }

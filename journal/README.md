@@ -122,3 +122,63 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [430 A cache per segment for repeated searches](430-segment-cache.md) | Phrase matches, pattern matches and block histograms, keyed by immutable segment; what remains in the profile. |
 | [431 Sub-aggregations only for returned buckets](431-deferred-sub-aggregations.md) | Keys beyond the first 1,024 are collected in a second pass; terms are read in ordinal order. |
 | [440 Smaller postings, columns and long terms](440-index-encodings.md) | Run-length postings and columns, and references to sample terms, make the index of container logs 2.4 times smaller and that of the reference corpus 6%. |
+| [450 Work after 0.2.0 that was not released](450-unreleased-columnar-work.md) | Its commit and its main results. |
+
+## Bugs of 0.2.0
+
+- [backup-1: A snapshot on a node without the mount reported SUCCESS](backup-1-unmounted-repository.md)
+- [backup-2: An interrupted restore of several indices could not be repeated](backup-2-repeated-restore.md)
+- [backup-3: A hung repository mount stopped unrelated requests](backup-3-hung-repository.md)
+- [backup-4: A search after a restore returned part of the documents](backup-4-partial-search-after-restore.md)
+- [backup-5: A snapshot omitted indices that its pattern named](backup-5-snapshot-selection.md)
+- [backup-7: A snapshot with over 4 MiB of templates or fields could not be restored](backup-7-large-restore.md)
+- [backup-8: A stale restore task revived deleted documents](backup-8-stale-restore-task.md)
+- [backup-12: One failed or damaged snapshot disabled its repository](backup-12-bad-snapshot.md)
+- [backup-13: A repeated restore applied its aliases again](backup-13-repeated-aliases.md)
+- [backup-14: A restore dropped settings that decide behavior](backup-14-restored-settings.md)
+- [clients-1: ingest exited 0 after an OutOfMemoryError](clients-1-ingest-after-error.md)
+- [clients-3: ingest ignored what followed a gzip member](clients-3-bytes-after-gzip.md)
+- [clients-5: search --follow omitted lines that were not late](clients-5-follow-omits-lines.md)
+- [clients-6: search --follow printed one line every second](clients-6-follow-repeats-line.md)
+- [clients-7: search printed wrong results](clients-7-search-output.md)
+- [clients-10: ingest misread U+FFFF and UTF-32](clients-10-rare-encodings.md)
+- [controller-1: A lifecycle deletion committed after a change that forbade it](controller-1-deletion-after-policy-change.md)
+- [controller-2: One wrong clock deleted a new index](controller-2-one-clock-deletes.md)
+- [controller-3: An alias took the name of an unconfirmed deletion](controller-3-alias-takes-deleted-name.md)
+- [controller-4: Accepted lifecycle input deleted an index that the user meant to keep](controller-4-lifecycle-input.md)
+- [controller-8: A rollover adopted the new index of another alias](controller-8-rollover-adopts-foreign-successor.md)
+- [controller-10: Concurrent catalog changes were not serializable](controller-10-catalog-not-serializable.md)
+- [controller-18: A copy that had left the in-sync set confirmed a deletion](controller-18-deletion-confirmed-by-former-copy.md)
+- [history-6: A scroll got 404 while its node was paused](history-6-scroll-of-paused-node.md)
+- [indexing-1: Paths past the field limit matched wrongly](indexing-1-paths-past-the-limit.md)
+- [indexing-2: A point in time returned other documents after a file copy](indexing-2-view-across-file-copy.md)
+- [indexing-6: A field name occupied the indexing threads](indexing-6-template-backtracking.md)
+- [leads-1: A metadata conflict reached write items as 409](leads-1-metadata-conflict-as-409.md)
+- [leads-4: A deletion by query across a file copy deleted other documents](leads-4-deletion-across-file-copy.md)
+- [leads-6: A stale restore task revived erased documents with default settings](leads-6-stale-restore-with-defaults.md)
+- [leads-18: A search through an alias returned nothing while its indices were replaced](leads-18-replaced-indices.md)
+- [replication-1: Catch-up under ingest exhausts the heap](replication-1-catch-up-exhausts-heap.md)
+- [replication-2: A slow replica receives the live stream until its heap is exhausted](replication-2-slow-replica-exhausts-heap.md)
+- [runtime-2: A suspended node served a stale search](runtime-2-suspended-node.md)
+- [runtime-3: Clients that time out and retry during an outage end the surviving node](runtime-3-abandoned-writes.md)
+- [search-1: A text variant hid the error of a range](search-1-invalid-date-bound.md)
+- [search-2: One unfit value removed all matches of a variant](search-2-mixed-terms-list.md)
+- [search-3: One index hid the range error of another](search-3-error-hidden-by-other-index.md)
+- [search-4: Date queries matched the tokens of a text variant](search-4-date-matches-text-tokens.md)
+- [search-5: A date histogram looped forever](search-5-date-histogram-overflow.md)
+- [search-6: Date math in an index name selected another week](search-6-index-date-math-week.md)
+- [search-7: A large integer became a float](search-7-large-integer-became-float.md)
+- [search-8: A date in a second detection format became text](search-8-second-date-format.md)
+- [search-9: A date histogram merged the buckets of an unsigned_long](search-9-unsigned-date-histogram.md)
+- [search-17: "7d" was indexed as 7](search-17-suffixed-string.md)
+- [security-1: Date math let a tenant take another tenant's name](security-1-date-math-escapes-role.md)
+- [security-2: `create_doc` replaces another client's acknowledged document](security-2-predictable-ids.md)
+- [security-3: Abandoned health waits stall the metadata of a node, or end the node](security-3-health-waits.md)
+- [security-5: A revoked credential completed an open request](security-5-revoked-credential-completes-request.md)
+- [security-6: A deleted user recreated itself through a paused node](security-6-paused-node-commits-for-deleted-user.md)
+- [stress-1: A saturated network stops all writes](stress-1-saturated-network.md)
+- [stress-2: Pausing one node crashes the coordinator of bulks](stress-2-coordinator-heap.md)
+- [stress-6: A field name stopped all indexing](stress-6-template-backtracking.md)
+- [stress-10: Requests of disconnected clients accumulate until the node crashes](stress-10-abandoned-requests.md)
+- [stress-13: Concurrent bulks all get 429 on an idle node](stress-13-bulks-starve-each-other.md)
+- [tools-3: verify called absent copies identical](tools-3-verify-absent-copies.md)

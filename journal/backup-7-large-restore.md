@@ -9,3 +9,4 @@ Found by the independent test of backup. The restore got 400 for the size of its
 **Cost.** Global state over 2 MiB is not restored atomically. Repeating the request completes it.
 
 **Test.** `RestoreIT.restoresGlobalStateLargerThanATransaction`, `restoresDynamicFieldsLargerThanATransaction`.
+The second also passes without the fix, so only the original case shows that half.

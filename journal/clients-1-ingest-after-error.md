@@ -6,4 +6,6 @@ Found by the independent test of clients. It reported 12,815 of 100,000 lines as
 
 **Fix.** The command compares the lines that it read with those whose bulk completed. It also counts an item as already stored only for a version conflict, not for any 409.
 
+With only that change, the original case hung for 150 s. Commands now also run with `-XX:+ExitOnOutOfMemoryError`.
+
 **Test.** `CommandLineIT.ingestExitsWithZeroOnlyIfEveryLineIsStored`.

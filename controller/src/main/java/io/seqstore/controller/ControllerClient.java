@@ -82,6 +82,8 @@ public final class ControllerClient implements AutoCloseable {
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
     private volatile BooleanSupplier floodStage = () -> false;
+    private volatile BooleanSupplier shardThreadStalled = () -> false;
+    private volatile boolean withholdingHeartbeats;
     private volatile long incarnation;
     private volatile boolean stopping;
 
@@ -198,6 +200,11 @@ public final class ControllerClient implements AutoCloseable {
         floodStage = atFloodStage;
     }
 
+    /** Supplies whether a shard thread is stalled. The node then sends no heartbeat, so that its primaries are replaced. */
+    public void setShardThreadStalled(BooleanSupplier stalled) {
+        shardThreadStalled = stalled;
+    }
+
     /** Returns the first metadata that satisfies {@code condition}, or fails with {@link TimeoutException}. */
     public CompletableFuture<ClusterMetadata> waitForMetadata(Predicate<ClusterMetadata> condition, Duration timeout) {
         return subscription.waitUntil(condition).orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
@@ -312,6 +319,15 @@ public final class ControllerClient implements AutoCloseable {
     }
 
     private void sendHeartbeats() {
+        // A primary needs its own thread and the controller-client thread to resign.
+        boolean stalled = shardThreadStalled.getAsBoolean() || subscription.isStalledByDisk();
+        if (stalled && !withholdingHeartbeats) {
+            LOG.warn("sending no heartbeats while a shard thread or the controller-client thread is stalled");
+        }
+        withholdingHeartbeats = stalled;
+        if (stalled) {
+            return;
+        }
         Heartbeat heartbeat =
                 new Heartbeat(incarnation, stopping, durableLogPosition.getAsLong(), witnessStore.getWitness());
         for (NodeAddress controller : subscription.getReachableControllers()) {

@@ -40,9 +40,11 @@ public final class ControllerServer implements AutoCloseable {
         core = new ControllerCore(
                 options, ports, stateMachine -> new MicroRaftMember(raftSettings, raftPorts, stateMachine));
         started = core.start(ControllerSettings.openWitnessStore(settings).getWitness());
+        // The log may be the only file that names the cluster, and the node must join no other.
+        started.handle((_, _) -> true).join();
     }
 
-    /** Starts the controller without waiting. The caller must hold the lock of {@code path.data}. */
+    /** Starts the controller, and waits only until its log is read. The caller must hold the lock of {@code path.data}. */
     public static ControllerServer start(Settings settings, Transport transport) throws IOException {
         return start(settings, transport, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }

@@ -8,6 +8,7 @@ import io.seqstore.common.NodeAddress;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.NodeNameFile;
@@ -17,6 +18,7 @@ import io.seqstore.controller.protocol.MetadataLossReport;
 import io.seqstore.controller.server.FailureDetector;
 import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -391,6 +393,61 @@ class ControllerClusterTest {
         cluster.startMembers("a");
         assertThatThrownBy(cluster.getServer("a").getStartup()::join).hasMessageContaining("formatVersion=99");
         assertThat(log).hasBinaryContent(bytes);
+    }
+
+    /** The server runs without a client, as it does in the first moments of a start. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void controllerOnTheDirectoryOfAnotherClusterIsRefused(boolean hasWitness) throws IOException {
+        createForeignDirectory();
+        cluster.killMembers("a");
+        replaceDirectory("a", "foreign/a");
+        if (!hasWitness) {
+            Files.delete(directory.resolve("a/cluster.witness"));
+        }
+
+        Settings settings = cluster.createSettings("a");
+        try (Transport transport = Transport.start(settings, null);
+                var _ = ControllerServer.start(settings, transport)) {
+            var status = transport.request(
+                    cluster.getAddress("b"),
+                    Lane.CONTROL,
+                    MessageTypes.RAFT_MEMBER_STATUS,
+                    new WireWriter(0),
+                    Duration.ofSeconds(30));
+            assertThatThrownBy(status::join).hasMessageContaining("the clusters differ");
+            assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+        }
+    }
+
+    @Test
+    void raftLogOfAnotherClusterStopsTheStartAndIsKept() throws IOException {
+        createForeignDirectory();
+        cluster.killMembers("a");
+        byte[] bytes = Files.readAllBytes(directory.resolve("foreign/a/raft/log"));
+        Path log = Files.write(directory.resolve("a/raft/log"), bytes);
+
+        cluster.startMembers("a");
+
+        assertThatThrownBy(cluster.getServer("a").getStartup()::join).hasMessageContaining("belongs to cluster");
+        assertThat(log).hasBinaryContent(bytes);
+    }
+
+    @Test
+    void nodeRegistersAtANewAddressAfterARestartOfAllNodes() throws IOException {
+        cluster.startMembers("d");
+        cluster.awaitRegistrations();
+        cluster.killMembers("a", "b", "c", "d");
+        cluster.changeAddress("d");
+
+        cluster.startMembers("d", "a", "b", "c");
+        cluster.awaitRegistrations();
+
+        assertThat(putEntry("last", "1").getNode("d").getAddress()).isEqualTo(cluster.getAddress("d"));
+    }
+
+    private void createForeignDirectory() throws IOException {
+        new EmbeddedControllers(directory.resolve("foreign"), "a").close();
     }
 
     private ClusterMetadata putEntry(String name, String json) {

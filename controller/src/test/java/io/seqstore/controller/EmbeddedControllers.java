@@ -78,15 +78,7 @@ final class EmbeddedControllers implements AutoCloseable {
 
     void startMembers(String... names) throws IOException {
         for (String name : names) {
-            Settings settings = new Settings(
-                            Map.of("node.name", name, "node.processors", "1", "cluster.controllers", initialVoters))
-                    .withValue("path.runtime", directory.resolve("runtime-" + name))
-                    .withValue("cluster.name", directory.getFileName())
-                    .withValue("path.data", directory.resolve(name))
-                    .withValue("transport.port", getAddress(name).endpoint().port());
-            if (rejoinTimeout != null) {
-                settings = settings.withValue("cluster.controller_rejoin_timeout", rejoinTimeout);
-            }
+            Settings settings = createSettings(name);
             Transport transport = Transport.start(settings, null);
             ControllerServer server = ControllerServer.start(settings, transport, SNAPSHOT_INTERVAL);
             ControllerClient client = ControllerClient.start(settings, transport);
@@ -98,6 +90,23 @@ final class EmbeddedControllers implements AutoCloseable {
                             client,
                             client.registerNode(transport.getLocalEndpoint(), name, () -> 0)));
         }
+    }
+
+    Settings createSettings(String name) {
+        Settings settings = new Settings(
+                        Map.of("node.name", name, "node.processors", "1", "cluster.controllers", initialVoters))
+                .withValue("path.runtime", directory.resolve("runtime-" + name))
+                .withValue("cluster.name", directory.getFileName())
+                .withValue("path.data", directory.resolve(name))
+                .withValue("transport.port", getAddress(name).endpoint().port());
+        return rejoinTimeout == null
+                ? settings
+                : settings.withValue("cluster.controller_rejoin_timeout", rejoinTimeout);
+    }
+
+    /** Gives the member another port from its next start. */
+    void changeAddress(String name) {
+        addresses.put(name, new NodeAddress(name, new Endpoint("127.0.0.1", findFreePort())));
     }
 
     void awaitRegistrations() {

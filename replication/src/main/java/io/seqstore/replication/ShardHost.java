@@ -105,14 +105,12 @@ public final class ShardHost {
 
     /** Reports that a connection to {@code nodeName} was refused or broke. Closing an idle connection is no such event. */
     public void onPeerDisconnected(String nodeName) {
-        for (LocalShard shard : shards.values()) {
-            shard.runOnOpenCopy(copy -> {
-                PrimaryRole primary = copy.findPrimaryRole();
-                if (primary != null) {
-                    primary.onPeerDisconnected(nodeName);
-                }
-            });
-        }
+        forEachPrimary(primary -> primary.onPeerDisconnected(nodeName));
+    }
+
+    /** Reports that {@code nodeName} may be unreachable, which an idle primary would not notice. */
+    public void onPeerSilent(String nodeName) {
+        forEachPrimary(primary -> primary.onPeerSilent(nodeName));
     }
 
     /** Reports that the node's WAL is fsynced through {@code position}. */
@@ -235,6 +233,17 @@ public final class ShardHost {
                 .map(LocalShard::getStatus)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private void forEachPrimary(Consumer<PrimaryRole> action) {
+        for (LocalShard shard : shards.values()) {
+            shard.runOnOpenCopy(copy -> {
+                PrimaryRole primary = copy.findPrimaryRole();
+                if (primary != null) {
+                    action.accept(primary);
+                }
+            });
+        }
     }
 
     private void flushScheduledShards() {

@@ -66,12 +66,15 @@ public record Handshake(
                 Frame.Kind.HANDSHAKE, 0, 0, writer.writeVarInt(featureLevel).writeString(receiverName));
     }
 
+    boolean hasOtherClusterUuid(String uuid) {
+        return !clusterUuid.isEmpty() && !uuid.isEmpty() && !clusterUuid.equals(uuid);
+    }
+
     /** Returns why the node that this handshake describes must refuse {@code peer}, or null if it may accept it. */
     public @Nullable String findRefusalReason(Handshake peer) {
         int requiredLevel = Math.max(featureLevel, peer.featureLevel);
         String reason;
-        if (!clusterName.equals(peer.clusterName)
-                || !(clusterUuid.isEmpty() || peer.clusterUuid.isEmpty() || clusterUuid.equals(peer.clusterUuid))) {
+        if (!clusterName.equals(peer.clusterName) || peer.hasOtherClusterUuid(clusterUuid)) {
             reason = "the clusters differ";
         } else if (!release.supportsLevel(requiredLevel) || !peer.release.supportsLevel(requiredLevel)) {
             reason = release + " cannot run with " + peer.release + " at feature level " + requiredLevel;

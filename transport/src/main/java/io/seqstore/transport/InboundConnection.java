@@ -63,6 +63,12 @@ final class InboundConnection extends Connection {
             acceptHandshake(context, Handshake.readFrom(frame.openPayload()));
             return;
         }
+        if (transport.isForeign(sender)) {
+            // It was accepted before this node knew its cluster. The next handshake gets the reason.
+            refused = true;
+            channel.close();
+            return;
+        }
         switch (frame.kind()) {
             case MESSAGE, REQUEST -> transport.dispatchMessage(new InboundMessage(sender, frame, this::sendFrame));
             case PING -> sendFrame(Frame.PONG);

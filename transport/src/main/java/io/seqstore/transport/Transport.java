@@ -157,7 +157,7 @@ public final class Transport implements AutoCloseable {
         return busyPolling;
     }
 
-    /** From now on, new connections between this node and one with another cluster uuid are refused. */
+    /** From now on, new connections with a node of another cluster uuid are refused, and its open ones close at their next frame. */
     public void setClusterUuid(String uuid) {
         clusterUuid = uuid;
     }
@@ -289,6 +289,10 @@ public final class Transport implements AutoCloseable {
 
     Handshake createHandshake(String receiverName, Lane lane) {
         return new Handshake(clusterName, clusterUuid, release, featureLevel, localAddress, receiverName, lane);
+    }
+
+    boolean isForeign(Handshake peer) {
+        return peer.hasOtherClusterUuid(clusterUuid);
     }
 
     RefusalLog getRefusalLog() {

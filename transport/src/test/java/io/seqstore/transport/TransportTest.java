@@ -225,6 +225,21 @@ class TransportTest {
     }
 
     @Test
+    void closesAForeignConnectionThatPrecededTheClusterUuid() throws IOException {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        sender.setClusterUuid("first");
+        sender.request(receiver.getLocalAddress(), Lane.CONTROL, ECHO, new WireWriter().writeString("x"), TIMEOUT)
+                .join();
+
+        receiver.setClusterUuid("second");
+
+        assertThat(getFailure(sender.request(
+                        receiver.getLocalAddress(), Lane.CONTROL, ECHO, new WireWriter().writeString("x"), TIMEOUT)))
+                .isInstanceOf(TransportException.class);
+    }
+
+    @Test
     void refusesAConnectionThatWasMeantForAnotherNode() throws IOException {
         Transport sender = startTransport("sender");
         for (Transport listener : List.of(startTransport("receiver"), sender)) {

@@ -42,6 +42,7 @@ public final class MetadataSubscription {
 
     private static final long REFUSAL_DELAY_MILLIS = 2_000;
     private static final long WARNING_INTERVAL_MILLIS = 10_000;
+    private static final long DISK_STALL_MILLIS = 1_800;
 
     private record Update(ClusterMetadata metadata, MetadataDelta delta) {}
 
@@ -59,6 +60,7 @@ public final class MetadataSubscription {
     private final Map<NodeAddress, List<NodeAddress>> reportedVoters = new HashMap<>();
     private volatile List<NodeAddress> controllers;
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
+    private volatile long witnessWriteDeadlineMillis = Long.MAX_VALUE;
     private long nextWarningMillis;
 
     public MetadataSubscription(
@@ -87,6 +89,11 @@ public final class MetadataSubscription {
     /** Completes if this node's metadata differs from the leader's. No further version is then published. */
     public CompletableFuture<DivergedStateException> getDivergence() {
         return divergence;
+    }
+
+    /** Returns whether the event loop has waited too long for the disk. Any thread may call it. */
+    public boolean isStalledByDisk() {
+        return ports.getMonotonicMillis() > witnessWriteDeadlineMillis;
     }
 
     /** Omits the controllers that wait for the retry of a poll, so that only the polls try to reconnect. */
@@ -235,7 +242,12 @@ public final class MetadataSubscription {
         if (metadata.getVersion() == 0
                 || controllers.size() == 1
                 || deltas.stream().anyMatch(delta -> !delta.changedIndices().isEmpty())) {
-            witnessStore.persistWitness();
+            witnessWriteDeadlineMillis = ports.getMonotonicMillis() + DISK_STALL_MILLIS;
+            try {
+                witnessStore.persistWitness();
+            } finally {
+                witnessWriteDeadlineMillis = Long.MAX_VALUE;
+            }
         }
     }
 

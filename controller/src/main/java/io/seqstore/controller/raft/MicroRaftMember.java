@@ -231,6 +231,9 @@ public final class MicroRaftMember implements Raft {
     @Override
     public CompletableFuture<Map<String, MemberStatus>> fetchStatuses() {
         Map<String, MemberStatus> statuses = new TreeMap<>();
+        if (!started.isDone()) {
+            return completedFuture(statuses); // A connection that is opened now may name no cluster.
+        }
         return requestStatuses(voters, loop, (voter, status) -> statuses.put(voter.name(), status))
                 .thenApply(_ -> statuses);
     }
@@ -261,6 +264,7 @@ public final class MicroRaftMember implements Raft {
         RaftDirectory directory = ports.directory();
         try {
             RaftLog log = directory.readLog(settings.initialVoters());
+            stateMachine.verifyLog(log);
             started.complete(null);
             var store = openStore(directory, log);
             session = new Session(

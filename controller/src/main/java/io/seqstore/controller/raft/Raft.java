@@ -13,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 public interface Raft {
     /** Called on {@link RaftPorts#eventLoop}. If a method throws, the member stops and writes nothing more. */
     interface StateMachine {
+        /** Sees the log that was read from the directory, before it is rewritten or any message is handled. */
+        default void verifyLog(RaftLog log) {}
+
         /** Applies a committed entry. Every index is reported; Raft's own entries have an empty {@code payload}. */
         void applyEntry(long index, byte[] payload);
 

@@ -54,7 +54,8 @@ public final class ControllerCore {
     private final FailureDetector failureDetector;
     private final RebalanceScheduler rebalanceScheduler;
     private final PlannerWarmup plannerWarmup;
-    private final MetadataPublisher publisher = new MetadataPublisher();
+    private final MetadataPublisher publisher =
+            new MetadataPublisher(Runtime.getRuntime().maxMemory() / 16);
     private final CompletableFuture<?> failure = new CompletableFuture<>();
     private volatile AppliedState state = AppliedState.INITIAL;
 
@@ -64,6 +65,7 @@ public final class ControllerCore {
     /** Equal to {@link #electedTerm}, but 0 while the state is known to lack a committed change. */
     private volatile long leaderTerm;
 
+    private volatile String directoryClusterUuid = "";
     private volatile boolean elected;
     private long tickCount;
     private boolean stateChangeInFlight;
@@ -84,7 +86,8 @@ public final class ControllerCore {
                     elected = term > 0;
                     loop.execute(() -> followElection(term));
                 },
-                failure::completeExceptionally));
+                failure::completeExceptionally,
+                this::adoptClusterUuid));
         recovery = new MetadataRecovery(
                 nodeName,
                 raft,
@@ -108,6 +111,9 @@ public final class ControllerCore {
      * @param localWitness what this node has seen, which must count before the first election
      */
     public CompletableFuture<?> start(ClusterWitness localWitness) throws IOException {
+        if (localWitness.raftIndex() >= 0) {
+            adoptClusterUuid(localWitness.clusterUuid());
+        }
         recovery.recordWitness(nodeName, localWitness);
         recovery.start();
         registerHandler(MessageTypes.HEARTBEAT, loop, this::handleHeartbeat);
@@ -156,6 +162,16 @@ public final class ControllerCore {
         proposeStateChanges();
     }
 
+    /** Precedes the first Raft message, which names no cluster. */
+    private void adoptClusterUuid(String clusterUuid) {
+        if (!directoryClusterUuid.isEmpty() && !directoryClusterUuid.equals(clusterUuid)) {
+            throw new IllegalStateException("the Raft log belongs to cluster [" + clusterUuid
+                    + "], but the rest of path.data to cluster [" + directoryClusterUuid + "]");
+        }
+        directoryClusterUuid = clusterUuid;
+        network.setClusterUuid(clusterUuid);
+    }
+
     private void registerHandler(int messageType, EventLoop handlerLoop, Messenger.Handler handler) {
         network.registerHandler(
                 messageType,
@@ -171,7 +187,12 @@ public final class ControllerCore {
     private CompletableFuture<WireWriter> handleHeartbeat(NodeAddress sender, WireReader payload) {
         Heartbeat heartbeat = Heartbeat.readFrom(payload);
         recordWitness(sender.name(), heartbeat.witness());
-        failureDetector.recordHeartbeat(sender.name(), heartbeat);
+        publisher.recordHeartbeat(sender, ports.getMonotonicMillis());
+        NodeMetadata node = state.metadata().findNode(sender.name());
+        // A process at another address can register only once its predecessor is absent.
+        if (heartbeat.incarnation() > 0 || node == null || node.getAddress().equals(sender)) {
+            failureDetector.recordHeartbeat(sender.name(), heartbeat);
+        }
         if (heartbeat.stopping()) {
             proposeStateChanges();
         }

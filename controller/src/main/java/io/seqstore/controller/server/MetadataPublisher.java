@@ -9,6 +9,7 @@ import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.state.AppliedState;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@link MetadataPoll}s. Each delta is encoded once. A node has at most one response in flight, so a slow node
- * costs no memory; one that is behind the retained deltas receives a snapshot. Not thread-safe.
+ * Answers {@link MetadataPoll}s. Each delta is encoded once. A node has at most one response in flight; one that is
+ * behind the retained deltas receives a snapshot. Each response is a copy, so large ones share a limit. Not thread-safe.
  */
 public final class MetadataPublisher {
     public static final String REPLACED_POLL_TYPE = "poll_replaced_exception";
@@ -27,17 +28,39 @@ public final class MetadataPublisher {
     private static final int MAX_HISTORY_BYTES = 8 << 20;
     private static final int MAX_HISTORY_VERSIONS = 4_096;
 
-    private record OpenPoll(MetadataPoll poll, CompletableFuture<WireWriter> response, long expiryMillis) {}
+    /** A response up to this size never waits, so that snapshots do not delay a failover. */
+    private static final int MAX_SMALL_RESPONSE_BYTES = 64 << 10;
+
+    /** A large response is in flight until its node polls again or is silent until {@code expiryMillis}. */
+    private record Transfer(int byteCount, long expiryMillis) {}
+
+    private record OpenPoll(
+            NodeAddress sender, MetadataPoll poll, CompletableFuture<WireWriter> response, long expiryMillis) {}
 
     private final Map<NodeAddress, OpenPoll> pollsByNode = new LinkedHashMap<>();
     private final NavigableMap<Long, byte[]> deltasByBaseVersion = new TreeMap<>();
+    private final Map<NodeAddress, Transfer> transfersByNode = new HashMap<>();
+    private final long maxTransferBytes;
     private AppliedState state = AppliedState.INITIAL;
     private byte @Nullable [] snapshot;
     private long historyBytes;
     private long leaderTerm;
 
+    /** No large response starts while {@code maxTransferBytes} are in flight. */
+    public MetadataPublisher(long maxTransferBytes) {
+        this.maxTransferBytes = maxTransferBytes;
+    }
+
+    public void recordHeartbeat(NodeAddress sender, long nowMillis) {
+        transfersByNode.computeIfPresent(
+                sender, (_, transfer) -> new Transfer(transfer.byteCount, nowMillis + MetadataPoll.EXPIRY_MILLIS));
+    }
+
     public CompletableFuture<WireWriter> handlePoll(NodeAddress sender, MetadataPoll poll, long nowMillis) {
-        var open = new OpenPoll(poll, new CompletableFuture<>(), nowMillis + MetadataPoll.EXPIRY_MILLIS);
+        if (transfersByNode.remove(sender) != null) {
+            pollsByNode.values().removeIf(this::answerPoll);
+        }
+        var open = new OpenPoll(sender, poll, new CompletableFuture<>(), nowMillis + MetadataPoll.EXPIRY_MILLIS);
         if (!answerPoll(open)) {
             OpenPoll replaced = pollsByNode.put(sender, open);
             if (replaced != null) {
@@ -81,6 +104,9 @@ public final class MetadataPublisher {
     }
 
     public void expirePolls(List<NodeAddress> voters, long nowMillis) {
+        if (transfersByNode.values().removeIf(transfer -> nowMillis >= transfer.expiryMillis)) {
+            pollsByNode.values().removeIf(this::answerPoll);
+        }
         pollsByNode.values().removeIf(open -> {
             boolean expired = nowMillis >= open.expiryMillis;
             if (expired) {
@@ -98,8 +124,14 @@ public final class MetadataPublisher {
             return false;
         }
         Collection<byte[]> deltas = behind ? getDeltasAfter(open.poll.version()) : List.of();
-        WireWriter response = new WireWriter(
-                96 + deltas.stream().mapToInt(delta -> delta.length).sum());
+        int byteCount = 96 + deltas.stream().mapToInt(delta -> delta.length).sum();
+        if (byteCount > MAX_SMALL_RESPONSE_BYTES) {
+            if (transfersByNode.values().stream().mapToLong(Transfer::byteCount).sum() >= maxTransferBytes) {
+                return false;
+            }
+            transfersByNode.put(open.sender, new Transfer(byteCount, open.expiryMillis + MetadataPoll.EXPIRY_MILLIS));
+        }
+        WireWriter response = new WireWriter(byteCount);
         state.toWitness()
                 .writeTo(response.writeVarLong(leaderTerm))
                 .writeLong(state.metadata().getChecksum())

@@ -9,18 +9,22 @@ import io.seqstore.controller.state.ControllerState;
 import io.seqstore.controller.state.StateChange;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** Applies the committed log on Raft's event loop, and hands each immutable result to the controller's. */
 final class StateApplier implements Raft.StateMachine {
     private final Consumer<AppliedState> stateListener;
     private final LongConsumer termListener;
     private final Consumer<RuntimeException> failureListener;
+    private final Consumer<String> clusterUuidListener;
     private ControllerState state = ControllerState.EMPTY;
 
     StateApplier(
             Consumer<AppliedState> stateListener,
             LongConsumer termListener,
-            Consumer<RuntimeException> failureListener) {
+            Consumer<RuntimeException> failureListener,
+            Consumer<String> clusterUuidListener) {
+        this.clusterUuidListener = clusterUuidListener;
         this.stateListener = stateListener;
         this.termListener = termListener;
         this.failureListener = failureListener;
@@ -28,13 +32,30 @@ final class StateApplier implements Raft.StateMachine {
 
     /** Returns the state that would result if all of {@code log} were committed. */
     static AppliedState replayLog(RaftLog log) {
+        return new AppliedState(log.getLastEntry().index(), replayUntil(log, _ -> false), null);
+    }
+
+    private static boolean hasNodes(ControllerState state) {
+        return !state.getMetadata().getNodes().isEmpty();
+    }
+
+    private static ControllerState replayUntil(RaftLog log, Predicate<ControllerState> condition) {
         ControllerState state = decodeSnapshot(log.snapshot().state());
         for (RaftLog.Entry entry : log.entries()) {
-            if (entry.payload().length > 0) {
+            if (entry.payload().length > 0 && !condition.test(state)) {
                 state = state.applyChange(StateChange.readFrom(new WireReader(entry.payload())));
             }
         }
-        return new AppliedState(log.getLastEntry().index(), state, null);
+        return state;
+    }
+
+    /** An uncommitted cluster uuid can still be replaced. A node registers only after it has seen the committed one. */
+    @Override
+    public void verifyLog(RaftLog log) {
+        ControllerState replayed = replayUntil(log, StateApplier::hasNodes);
+        if (hasNodes(replayed)) {
+            clusterUuidListener.accept(replayed.getMetadata().getClusterUuid());
+        }
     }
 
     @Override

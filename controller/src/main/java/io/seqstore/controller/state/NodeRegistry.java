@@ -71,8 +71,8 @@ final class NodeRegistry {
             TransactionExecutor.requireVersion(
                     "the incarnation of node [" + name + "]", node.incarnation(), command.previousIncarnation());
             boolean sameDisk = previous.diskId.equals(command.diskId());
-            if (!sameDisk
-                    && node.isReachable()
+            // A copy of the directory has the same diskId.
+            if (node.isReachable()
                     && !node.transportEndpoint().equals(command.descriptor().transportEndpoint())) {
                 throw StoreException.ofIllegalArgument(
                         "node.name [" + name + "] is in use by the node at " + node.transportEndpoint());
@@ -183,9 +183,10 @@ final class NodeRegistry {
             throw StoreException.ofIllegalArgument(
                     "node [" + nodeName + "] is running: drain and stop it before removing it");
         }
-        shards.unassignLostNode(nodeName);
-        registrations.remove(nodeName);
-        editor.deleteNode(nodeName);
+        if (shards.unassignLostNode(nodeName)) {
+            registrations.remove(nodeName);
+            editor.deleteNode(nodeName);
+        }
     }
 
     void importRegistration(Registration registration) {

@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.PlacementRule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -162,25 +163,32 @@ final class ShardController {
         }
     }
 
-    /** Unassigns the copies of a node that an operator has declared lost, unless one may be the last of its shard. */
-    void unassignLostNode(String nodeName) {
+    /**
+     * Unassigns the copies of a node that an operator has declared lost, except those that may be the last of their shards.
+     * Returns whether none is left.
+     */
+    boolean unassignLostNode(String nodeName) {
         ClusterMetadata metadata = editor.getMetadata();
         List<ShardMetadata> shards = editor.getPlacement().getShardIds(nodeName).stream()
                 .map(metadata::getShard)
                 .toList();
-        for (ShardMetadata shard : shards) {
-            if (!canDoWithout(shard, nodeName)) {
-                throw StoreException.ofIllegalArgument(
-                        "node [" + nodeName + "] may hold the last copy of " + metadata.describeShard(shard.shardId()));
-            }
+        List<ShardMetadata> releasedShards = new ArrayList<>();
+        List<ShardMetadata> keptShards = new ArrayList<>();
+        shards.forEach(shard -> (canDoWithout(shard, nodeName) ? releasedShards : keptShards).add(shard));
+        // A started primary is about to remove the copy, after which the whole node can be removed.
+        if (!keptShards.isEmpty()
+                && (releasedShards.isEmpty() || shards.stream().allMatch(metadata::hasStartedPrimary))) {
+            throw StoreException.ofIllegalArgument("node [" + nodeName + "] may hold the last copy of "
+                    + metadata.describeShard(keptShards.getFirst().shardId()));
         }
-        for (ShardMetadata shard : shards) {
+        for (ShardMetadata shard : releasedShards) {
             getPendingShard(shard.shardId()).markCopyUncompared();
             ShardMetadata unassigned = CopyPlanner.unassignCopy(shard, nodeName);
             editor.putShard(unassigned.withCandidates(
                     filterAssigned(unassigned, shard.inSyncCopies()),
                     filterAssigned(unassigned, shard.eligibleCopies())));
         }
+        return keptShards.isEmpty();
     }
 
     /** Promotes and allocates for every shard whose inputs changed in this log entry or whose deadline has passed. */

@@ -5,14 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.MetadataPoll;
+import io.seqstore.controller.state.AppliedState;
+import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.ControllerState;
+import io.seqstore.controller.state.Planner;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MetadataPublisherTest {
     @Test
     void failsThePollThatADelayedPollReplaces() {
-        var publisher = new MetadataPublisher();
+        var publisher = new MetadataPublisher(Long.MAX_VALUE);
         var node = new NodeAddress("node-1", new Endpoint("node-1.invalid", 1));
         var current = publisher.handlePoll(node, new MetadataPoll(ClusterWitness.NONE, 0, 0), 0);
 
@@ -21,5 +31,42 @@ class MetadataPublisherTest {
         assertThat(current).isCompletedExceptionally();
         assertThat(StoreException.from(current.exceptionNow()).getStatus()).isEqualTo(503);
         assertThat(delayed).isNotDone();
+    }
+
+    @Test
+    void limitsTheBytesOfSnapshotsInFlight() {
+        var publisher = new MetadataPublisher(150_000);
+        List<Command> commands = List.of(
+                new Command.InitializeCluster("uuid"),
+                new Command.Transaction(
+                        1,
+                        List.of(new MetadataChange.PutEntry(
+                                "test", "large", "1".repeat(100_000), MetadataEntry.ANY_VERSION))));
+        ControllerState state = ControllerState.EMPTY.applyChange(new Planner(PlacementRule.DEFAULT)
+                .planChange(ControllerState.EMPTY, 0, commands)
+                .change());
+        publisher.publishState(new AppliedState(1, state, null));
+        List<NodeAddress> nodes = IntStream.range(0, 10)
+                .mapToObj(number -> new NodeAddress("node-" + number, new Endpoint("node.invalid", 1)))
+                .toList();
+        var responses = nodes.stream()
+                .map(node -> publisher.handlePoll(node, new MetadataPoll(ClusterWitness.NONE, 0, 0), 0))
+                .toList();
+
+        publisher.setLeaderTerm(1);
+        assertThat(responses).filteredOn(CompletableFuture::isDone).hasSize(2);
+
+        long version = state.getMetadata().getVersion();
+        var smallResponse =
+                publisher.handlePoll(nodes.getFirst(), new MetadataPoll(ClusterWitness.NONE, version, 0), 1);
+        assertThat(smallResponse).isCompleted();
+        assertThat(responses).filteredOn(CompletableFuture::isDone).hasSize(3);
+
+        nodes.forEach(node -> publisher.recordHeartbeat(node, 20_000));
+        publisher.expirePolls(List.of(), 21_000);
+        var lateResponse = publisher.handlePoll(nodes.getLast(), new MetadataPoll(ClusterWitness.NONE, 0, 0), 24_000);
+        assertThat(lateResponse).isNotDone();
+        publisher.expirePolls(List.of(), 25_000);
+        assertThat(lateResponse.resultNow().getLength()).isGreaterThan(100_000);
     }
 }

@@ -3,13 +3,18 @@ package io.seqstore.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.PromotionAdvisor;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +134,49 @@ class PromotionTest {
 
         restartAndReport(replicaB, -1);
         assertThat(createAdvisor().findBypassedNodes(replicaA, false)).isEmpty();
+    }
+
+    @Test
+    void lostNodeReleasesAWaitingShardAlthoughItHoldsTheLastCopyOfAnother() {
+        ShardId shardId = getShard().shardId();
+        cluster.executeTransaction(new MetadataChange.CreateIndex(
+                "scratch", Map.of("number_of_shards", "3", "number_of_replicas", "0"), "{}"));
+        cluster.settleShards();
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        List.of(replicaA, replicaB).forEach(name -> cluster.restartNode(name, "disk", 0));
+        cluster.settleShards();
+        assertThat(cluster.getMetadata().getShard(shardId).primaryNode()).isNull();
+
+        cluster.applyCommands(List.of(new Command.RemoveNode(primary)));
+        cluster.settleShards();
+
+        assertThat(cluster.getMetadata().getShard(shardId).primaryNode()).isIn(replicaA, replicaB);
+        assertThat(cluster.getMetadata().getShards())
+                .filteredOn(shard -> shard.findCandidate(primary) != null)
+                .hasSize(1);
+        assertThatThrownBy(() -> cluster.applyCommand(new Command.RemoveNode(primary)))
+                .hasMessageContaining("last copy of shard [scratch]");
+        cluster.restartNode(primary, "disk", 0);
+        cluster.settleShards();
+        assertThat(cluster.getMetadata().getShards()).allMatch(cluster.getMetadata()::hasStartedPrimary);
+    }
+
+    @Test
+    void processOnACopiedDirectoryDoesNotReplaceTheRunningNode() {
+        long incarnation = cluster.getMetadata().getNode(primary).incarnation();
+        Endpoint endpoint = new Endpoint("clone", 9300);
+        Command registration = new Command.RegisterNode(
+                new NodeDescriptor(primary, "rack-0", "clone", endpoint, endpoint, false, true),
+                incarnation,
+                -1,
+                "disk",
+                incarnation,
+                0);
+
+        assertThatThrownBy(() -> cluster.applyCommand(registration)).hasMessageContaining("is in use");
+
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        assertThat(cluster.applyCommand(registration)).isGreaterThan(incarnation);
     }
 
     private ShardMetadata getShard() {

@@ -11,6 +11,7 @@ public final class MessageTypes {
     public static final int HISTORY_BOUNDS = 46;
     public static final int HISTORY_DIGEST = 47;
     public static final int OPERATIONS = 48;
+    public static final int KEEP_ALIVE = 60;
     public static final int RANGE_OFFER = 90;
     public static final int MERGE_OFFER = 91;
     public static final int SEGMENT_CHUNK = 92;

@@ -38,6 +38,10 @@ final class PeerConditionMonitor {
         return conditions;
     }
 
+    boolean isOverloaded() {
+        return conditions.overloaded();
+    }
+
     Set<String> getImpairedPeers() {
         return conditions.impairedPeers();
     }

@@ -75,6 +75,7 @@ public final class ShardRuntime implements Closeable {
         loops = new ShardLoops(peers, pressure);
         monitorCpuStarvation(loops.getLoops().getFirst(), pressure);
         copies = new LocalCopies(peers.getLocalNodeName(), loops);
+        loops.getLoops().getFirst().addPoller(new KeepAliveMonitor(peers, copies, loops)::exchangeKeepAlivesIfDue);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
         positionRecord = new LogPositionRecord(
                 settings.get(ControllerSettings.PATH_RUNTIME),
@@ -163,6 +164,12 @@ public final class ShardRuntime implements Closeable {
         controller.setWriteCounters(this::collectWriteCounters);
         controller.setFloodStage(pressure::isAtFloodStage);
         controller.setImpairedPeers(conditionMonitor::getImpairedPeers);
+        LoopStallDetector stallDetector = new LoopStallDetector(allLoops.size(), ShardLoop::getMonotonicMillis);
+        for (ShardLoop loop : allLoops) {
+            int loopIndex = allLoops.indexOf(loop);
+            loop.addPoller(() -> stallDetector.recordTick(loopIndex));
+        }
+        controller.setShardThreadStalled(() -> stallDetector.isAnyLoopStalled(conditionMonitor.isOverloaded()));
     }
 
     /** Has the node marked as stopping. The future completes once its exit stalls no shard that can do without it. */

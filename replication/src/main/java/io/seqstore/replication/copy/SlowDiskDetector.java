@@ -23,8 +23,6 @@ public final class SlowDiskDetector {
     /** Disks that load saturates together stay within this ratio of each other. */
     private static final int MIN_SLOWDOWN_RATIO = 8;
 
-    private static final long MAX_TOLERANCE_MILLIS = 8_000;
-
     /**
      * One node's disk, judged by that of a reference node.
      *
@@ -73,10 +71,10 @@ public final class SlowDiskDetector {
     public Comparison compareDisks(String nodeName, String referenceNodeName) {
         SyncTimes times = getSyncTimes(nodeName);
         if (overloaded && times.slowMillis() < OVERLOADED_SLOW_SYNC_MILLIS) {
-            return new Comparison(0, MAX_TOLERANCE_MILLIS);
+            return new Comparison(0, Timeouts.MAX_STALL_MILLIS);
         }
         long toleranceMillis = Math.min(
-                MAX_TOLERANCE_MILLIS,
+                Timeouts.MAX_STALL_MILLIS,
                 (long) MIN_SLOWDOWN_RATIO * getSyncTimes(referenceNodeName).meanMillis());
         return new Comparison(times.meanMillis() > toleranceMillis ? times.slowMillis() : 0, toleranceMillis);
     }

@@ -28,6 +28,9 @@ public final class Timeouts {
     /** How long a required copy may make no progress. */
     public static final long STALL_MILLIS = 1_800;
 
+    /** The same under overload, or while the disk of the reference copy is slow too. */
+    public static final long MAX_STALL_MILLIS = 8_000;
+
     /** A copy that is this far behind lags, and an fsync that takes this long is slow. */
     public static final long LAG_MILLIS = 175;
 

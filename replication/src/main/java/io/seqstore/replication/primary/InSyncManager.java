@@ -1,5 +1,7 @@
 package io.seqstore.replication.primary;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
@@ -220,11 +222,11 @@ final class InSyncManager {
         if (handoffNode != null) {
             boolean drained = log.getGlobalCheckpoint() == log.getMaxSeqNo();
             if (drained || nowMillis - handoffStartMillis >= Timeouts.HANDOFF_DRAIN_MILLIS) {
-                resignTo(handoffNode, isOwnNodeStopping(), "handoff");
+                resignTo(handoffNode, false, "handoff");
             }
         } else if (copy.getHost().isAtFloodStage(copy.getNodeName())
                 && countAdmissibleReplicas() >= copy.getMinInSyncCopies()) {
-            resignToFastestReplica(true, "its disk is at the flood stage");
+            resignToFastestReplica(false, "its disk is at the flood stage");
         } else if (ownDiskProgress.isOverdue() || isCutOff()) {
             resignToFastestReplica(
                     true, ownDiskProgress.isOverdue() ? "its disk is slow" : "it is cut off from its replicas");
@@ -260,15 +262,21 @@ final class InSyncManager {
         return silentCount > 1 || (silentCount == 1 && copy.getMinInSyncCopies() > 1);
     }
 
-    /** With {@code leaveSet}, this copy leaves in the same step if enough remain, so the successor need not wait for it. */
+    /**
+     * This copy stays a candidate, because the successor may be dead. With {@code leaveSet}, for a fault that the metadata does
+     * not show, it becomes eligible if enough copies remain, so the successor need not wait for it.
+     */
     private void resignTo(String successorNode, boolean leaveSet, String reason) {
         List<InSyncCopy> members = new ArrayList<>(copy.getShard().inSyncCopies());
+        List<InSyncCopy> eligibleCopies = new ArrayList<>(copy.getShard().eligibleCopies());
         if (leaveSet && countAdmissibleReplicas() >= copy.getMinInSyncCopies()) {
-            members.removeIf(member -> member.nodeName().equals(copy.getNodeName()));
+            InSyncCopy ownCopy = requireNonNull(copy.getShard().findPrimary());
+            members.remove(ownCopy);
+            eligibleCopies.add(ownCopy);
         }
         nextResignationMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
         LOG.info("shard {} resigns term {} to {} ({})", copy.getShardId(), log.getTerm(), successorNode, reason);
-        submitRequest(members, copy.getShard().eligibleCopies(), successorNode);
+        submitRequest(members, eligibleCopies, successorNode);
     }
 
     private long countAdmissibleReplicas() {

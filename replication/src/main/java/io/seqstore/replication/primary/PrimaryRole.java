@@ -83,6 +83,14 @@ public final class PrimaryRole implements Role {
         return conflictNode;
     }
 
+    /** Asks every required copy, so that a primary that is cut off finds all of them overdue at once. */
+    public void onPeerSilent(String nodeName) {
+        Peer peer = group.findPeer(nodeName);
+        if (stage == Stage.ACTIVE && peer != null && peer.isInSync()) {
+            confirmation.pollRound(confirmation.getNextRound(), null);
+        }
+    }
+
     public void onPeerDisconnected(String nodeName) {
         Peer peer = group.findPeer(nodeName);
         if (peer != null && peer.session != null) {

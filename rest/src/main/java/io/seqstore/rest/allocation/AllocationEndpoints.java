@@ -84,9 +84,11 @@ public final class AllocationEndpoints {
     }
 
     private CompletableFuture<RestResponse> removeNode(RestRequest request) {
-        String nodeName = controller.getMetadata().getNode(getNodeName(request)).name();
+        String nodeName = getNodeName(request);
         return controller
-                .changeVoters(null, null)
+                .fetchLatestMetadata()
+                .thenApply(metadata -> metadata.getNode(nodeName))
+                .thenCompose(_ -> controller.changeVoters(null, null))
                 .thenCompose(membership -> {
                     if (membership.voters().stream()
                             .anyMatch(voter -> voter.name().equals(nodeName))) {
@@ -95,7 +97,20 @@ public final class AllocationEndpoints {
                     }
                     return controller.executeCommand(new Command.RemoveNode(nodeName));
                 })
-                .thenApply(metadata -> RestResponse.ofAcknowledged());
+                .thenApplyAsync(metadata -> renderRemoval(metadata, nodeName));
+    }
+
+    private static RestResponse renderRemoval(ClusterMetadata metadata, String nodeName) {
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("acknowledged", true)
+                .put("removed", metadata.findNode(nodeName) == null);
+        ArrayNode keptCopies = body.putArray("kept_copies");
+        metadata.getShards().stream()
+                .filter(shard -> shard.findAssignedCopy(nodeName) != null)
+                .limit(MAX_LISTED_SHARDS)
+                .forEach(shard -> keptCopies.add(metadata.describeShard(shard.shardId())));
+        return RestResponse.ofJson(body);
     }
 
     private CompletableFuture<RestResponse> changeVoters(RestRequest request) {

@@ -1,10 +1,7 @@
 package io.seqstore.search.aggregation;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -49,12 +46,7 @@ public final class AggregationResults {
                 generator -> renderFields(
                         new RenderContext(generator, context.typedKeys, context.fieldTypes, context.positions)));
         task.reserveBytes((long) TREE_BYTES_PER_JSON_BYTE * json.length);
-        // Decimals keep their digits, because top_hits contains sources.
-        ObjectNode tree = (ObjectNode) Json.MAPPER
-                .reader()
-                .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-                .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-                .readTree(json);
+        ObjectNode tree = ResultTree.parse(json);
         aggregations.applyPipelines(List.of(tree), context.typedKeys, task);
         for (Map.Entry<String, JsonNode> entry : tree.properties()) {
             context.generator.writeObjectField(entry.getKey(), entry.getValue());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.search.aggregation.pipeline.BucketPath;
+import io.seqstore.search.aggregation.pipeline.PathScope;
 import io.seqstore.search.aggregation.pipeline.Pipeline;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.QueryParser;
@@ -79,7 +80,7 @@ public final class Aggregations {
                     parsed);
             if (Pipeline.isPipelineType(type)) {
                 requireNoChildren(type, children);
-                pipelines.add(Pipeline.parse(name, type, body, meta, parent.type));
+                pipelines.add(Pipeline.parse(name, type, body, meta, parent.type, PathScope.ofBucket(definitions)));
             } else {
                 entries.add(
                         new Entry(name, parseAggregation(type, body, parent, children, queryParser), meta, children));
@@ -90,10 +91,7 @@ public final class Aggregations {
                         "the request has more than the limit of [" + MAX_AGGREGATION_COUNT + "] aggregations");
             }
         }
-        return new Aggregations(
-                entries,
-                Pipeline.orderByDependency(
-                        pipelines, entries.stream().map(Entry::name).toList()));
+        return new Aggregations(entries, Pipeline.orderByDependency(pipelines));
     }
 
     private static Aggregation parseAggregation(
@@ -161,7 +159,17 @@ public final class Aggregations {
         JsonNode container = result.path("buckets");
         List<ObjectNode> buckets = new ArrayList<>();
         (result.has("doc_count") ? List.of(result) : container).forEach(bucket -> buckets.add((ObjectNode) bucket));
+        // A bucket of an object may have its key only as its name.
+        List<ObjectNode> keylessBuckets = new ArrayList<>();
+        if (!result.has("doc_count")) {
+            container.forEachEntry((key, bucket) -> {
+                if (!bucket.has("key")) {
+                    keylessBuckets.add(((ObjectNode) bucket).put("key", key));
+                }
+            });
+        }
         applyPipelines(buckets, typedKeys, task);
+        keylessBuckets.forEach(bucket -> bucket.remove("key"));
         if (result.has("doc_count")) {
             return;
         }

@@ -2,6 +2,7 @@ package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
 import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.TypedValue;
@@ -67,6 +68,12 @@ record CompositeSource(
     }
 
     void renderValue(@Nullable TypedValue value, RenderContext context) throws IOException {
+        // Addresses and keywords have different orders, and [after] does not tell which one a string is.
+        if (context.fieldTypes.hasType(options.field(), ValueType.IP)
+                && context.fieldTypes.hasType(options.field(), ValueType.STRING)) {
+            throw StoreException.ofIllegalArgument("[composite] cannot page field [" + options.field()
+                    + "], which has the types [ip] and [keyword] across indices");
+        }
         JsonGenerator generator = context.generator;
         generator.writeFieldName(name);
         if (value == null) {

@@ -12,7 +12,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 
 /** Marks a query's terms in the values of one field, by analyzing them again. */
-record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOptions options) {
+record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOptions options, HitBudget budget) {
     private static final int MAX_TOKEN_COUNT = 50_000;
 
     private record Fragment(int index, int matchCount, String text) {}
@@ -55,6 +55,8 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
             StringBuilder fragment = new StringBuilder();
             while (next < matches.size() && (next == first || matches.get(next).startOffset() < end)) {
                 Token match = matches.get(next++);
+                budget.reserveValue(
+                        options.openingTag().length() + options.closingTag().length());
                 fragment.append(encodeText(text, offset, match.startOffset()))
                         .append(options.openingTag())
                         .append(encodeText(text, match.startOffset(), match.endOffset()))

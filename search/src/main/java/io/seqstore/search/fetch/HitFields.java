@@ -36,6 +36,7 @@ final class HitFields {
     private record SourceField(
             FieldMapping mapping,
             boolean untyped,
+            boolean includesObjects,
             Predicate<JsonNode> validator,
             SourceValues values,
             ValueFormat inputFormat,
@@ -50,6 +51,7 @@ final class HitFields {
         }
     }
 
+    final HitBudget budget;
     private final QueryContext context;
     private final FieldGroup rootGroup = new FieldGroup("");
     private final Map<String, DocValueField> docValueFields = new LinkedHashMap<>();
@@ -63,6 +65,7 @@ final class HitFields {
 
     HitFields(FetchOptions options, QueryContext context) {
         this.context = context;
+        budget = new HitBudget(context);
         this.unmappedPatterns = options.fields().stream()
                 .filter(FetchOptions.FieldRequest::includesUnmapped)
                 .map(FetchOptions.FieldRequest::pattern)
@@ -102,6 +105,7 @@ final class HitFields {
                 .map(field -> new SourceField(
                         field.getMapping(),
                         field.isUntyped(),
+                        field.getMapping().isFlattened() && name.equals(request.pattern()),
                         ValueEncoder.createValidator(
                                 field.getMapping(),
                                 view.getCatalog().getMapping().isDefined(field.getName())),
@@ -118,7 +122,7 @@ final class HitFields {
 
     /** Adds the requested flattened keys and untyped paths of {@code source}. */
     private void collectKeyedFields(JsonNode source, FieldGroup group) {
-        for (String name : SourceValues.listKeyedNames(source, context.getView().getFields())) {
+        for (String name : SourceValues.listKeyedNames(source, context.getView().getFields(), budget)) {
             keyedRequests.stream()
                     .filter(request ->
                             !rootGroup.fields.containsKey(name) && Wildcards.matches(request.pattern(), name))
@@ -199,6 +203,9 @@ final class HitFields {
                 && Wildcards.matchesAny(unmappedPatterns, path)
                 && !FieldCatalog.isMetadataName(path)
                 && context.getView().getFieldVariants(path).isEmpty()) {
+            if (!fields.has(path)) {
+                budget.reserveValue(path.length());
+            }
             fields.withArrayProperty(path).add(node);
         }
     }
@@ -212,6 +219,14 @@ final class HitFields {
                         .values
                         .extractValues(object, group.prefix)
                         .forEach(value -> appendSourceValue(variants, value, output));
+                String path = variants.getFirst().mapping.name();
+                if (variants.getFirst().includesObjects && path.startsWith(group.prefix)) {
+                    SourceValues.visitNodes(object, path.substring(group.prefix.length()), node -> {
+                        if (node.isObject()) {
+                            output.add(node);
+                        }
+                    });
+                }
             }
         });
         group.children.forEach((path, child) -> {
@@ -237,6 +252,7 @@ final class HitFields {
                             : TypedValue.ofNumber(type, value),
                     field.format,
                     output);
+            budget.reserveValue(output.get(index).asText().length());
         }
         return output;
     }
@@ -261,6 +277,10 @@ final class HitFields {
                     output.add((float) parsed.toDouble());
                 } else {
                     appendValue(parsed, variant.outputFormat, output);
+                    if (kind.isDate()) {
+                        budget.reserveValue(
+                                output.get(output.size() - 1).asText().length());
+                    }
                 }
                 return;
             } catch (StoreException _) {

@@ -62,7 +62,7 @@ public final class HitRenderer {
                         name,
                         new HighlightedField(
                                 new SourceValues(field, context.getView().getFields()),
-                                new FieldHighlighter(field, terms, highlight)));
+                                new FieldHighlighter(field, terms, highlight, hitFields.budget)));
             }
         }
     }
@@ -74,7 +74,7 @@ public final class HitRenderer {
         for (HighlightOptions highlight : options.highlights()) {
             if (highlight.fieldPattern().equals("*")
                     && !viewFields.untypedSegments().isEmpty()) {
-                SourceValues.listKeyedNames(source, viewFields).stream()
+                SourceValues.listKeyedNames(source, viewFields, hitFields.budget).stream()
                         .filter(viewFields.catalog()::isPastLimit)
                         .forEach(name -> addHighlighter(highlight, name, fields));
             }
@@ -106,6 +106,7 @@ public final class HitRenderer {
                         Hit hit = entry.getValue().get(next++);
                         renderHit(hit, hit.document() - segment.docBase, document, generator);
                         generator.flush();
+                        hitFields.budget.releaseAll();
                         context.getTask().reserveBytes(2L * output.size());
                         consumer.accept(hit, output.toByteArray());
                         output.reset();

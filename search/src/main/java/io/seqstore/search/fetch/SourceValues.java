@@ -75,12 +75,13 @@ final class SourceValues {
     }
 
     /** Returns the paths of the scalars of {@code source} that are not in the catalog, with their multi-fields. */
-    static Set<String> listKeyedNames(JsonNode source, ViewFields fields) {
+    static Set<String> listKeyedNames(JsonNode source, ViewFields fields, HitBudget budget) {
         Set<String> names = new LinkedHashSet<>();
         visitPaths(source, "", path -> {
             if (!names.contains(path)
                     && !FieldCatalog.isMetadataName(path)
                     && fields.catalog().getVariants(path).isEmpty()) {
+                budget.reserveValue(path.length());
                 names.addAll(fields.catalog().isPastLimit(path) ? fields.listUntypedNames(path) : List.of(path));
             }
         });

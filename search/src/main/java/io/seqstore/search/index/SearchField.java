@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.DocValues;
@@ -155,12 +156,14 @@ public final class SearchField {
     }
 
     /** For TEXT. {@code positions} has one ascending entry per term. */
-    public Query newPhraseQuery(List<BytesRef> terms, int[] positions, int slop) {
+    public Query newPhraseQuery(List<BytesRef> terms, int[] positions, int slop, LongConsumer budget) {
+        // Lucene's matcher requires the first position to be 0, also after a leading stop word.
         PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(slop);
         for (int index = 0; index < positions.length; index++) {
-            builder.add(new Term(getSearchableName(), toIndexedTerm(terms.get(index))), positions[index]);
+            builder.add(
+                    new Term(getSearchableName(), toIndexedTerm(terms.get(index))), positions[index] - positions[0]);
         }
-        return applyScoring(ExactPhraseQuery.optimizePhrase(builder.build()));
+        return applyScoring(ExactPhraseQuery.optimizePhrase(builder.build(), budget));
     }
 
     /** For numeric kinds. Both bounds are inclusive. */

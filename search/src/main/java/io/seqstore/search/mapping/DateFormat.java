@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
@@ -39,6 +40,9 @@ public final class DateFormat {
     private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{0,9})?");
     private static final Pattern NEGATIVE_INTEGER = Pattern.compile("-\\d+");
 
+    private static final Pattern NON_YEAR_INTEGER = Pattern.compile("\\d{1,3}|\\d{5,}");
+    private static final Pattern QUOTED_TEXT_OR_YEAR = Pattern.compile("('[^']*')|Y");
+
     public static final Locale DEFAULT_LOCALE = NamedDateFormats.ISO_LOCALE;
     public static final DateFormat DEFAULT = forPattern("strict_date_optional_time||epoch_millis");
     public static final DateFormat DEFAULT_NANOS = forPattern("strict_date_optional_time_nanos||epoch_millis");
@@ -46,11 +50,15 @@ public final class DateFormat {
     private final String pattern;
     private final Locale locale;
     private final List<Alternative> alternatives;
+    private final boolean hasEpoch;
+    private final boolean hasOuterSpace;
 
     private DateFormat(String pattern, Locale locale, List<Alternative> alternatives) {
         this.pattern = pattern;
         this.locale = locale;
         this.alternatives = alternatives;
+        hasEpoch = alternatives.stream().anyMatch(Epoch.class::isInstance);
+        hasOuterSpace = !pattern.equals(pattern.trim()) || pattern.contains(" ||") || pattern.contains("|| ");
     }
 
     /** Throws a status 400 error if {@code pattern} is invalid. */
@@ -65,11 +73,15 @@ public final class DateFormat {
             return new DateFormat(
                     pattern,
                     locale,
-                    Arrays.stream(pattern.replaceFirst("^8", "").split("\\|\\|", -1))
-                            .map(String::trim)
+                    Arrays.stream(pattern.split("\\|\\|", -1))
+                            .map(text -> text.trim().replaceFirst("^8", ""))
                             // Without a locale, OpenSearch reads abbreviations where a pattern asks for full names.
                             .flatMap(text -> Stream.of(text, text.replaceAll("(M{3})M|(E{3})E", "$1$2"))
                                     .distinct())
+                            // These also accept fields without padding.
+                            .flatMap(text -> text.equals("iso8601") || text.equals("rfc3339_lenient")
+                                    ? Stream.of(text, "date_optional_time")
+                                    : Stream.of(text))
                             .map(text -> createAlternative(text, locale))
                             .toList());
         } catch (IllegalArgumentException e) {
@@ -123,8 +135,14 @@ public final class DateFormat {
     /** As {@link #parse}, but returns null if no alternative accepts {@code text}. */
     public @Nullable Instant tryParse(String text, ZoneId zone, boolean roundUp) {
         for (Alternative alternative : alternatives) {
+            if (hasEpoch
+                    && alternative instanceof Calendar calendar
+                    && calendar.hasOptionalMonth()
+                    && NON_YEAR_INTEGER.matcher(text).matches()) {
+                continue;
+            }
             try {
-                Instant instant = alternative.parse(text, zone, roundUp);
+                Instant instant = alternative.parse(hasOuterSpace ? text.trim() : text, zone, roundUp);
                 if (instant != null) {
                     return instant;
                 }
@@ -137,7 +155,15 @@ public final class DateFormat {
 
     /** Formats with the first alternative. */
     public String format(Instant instant, ZoneId zone) {
-        return alternatives.getFirst().format(instant, zone);
+        try {
+            return alternatives.getFirst().format(instant, zone);
+        } catch (DateTimeException e) {
+            throw new StoreException(
+                    400,
+                    "illegal_argument_exception",
+                    "format [" + pattern + "] cannot print [" + instant + "]: " + e.getMessage(),
+                    e);
+        }
     }
 
     @Override
@@ -176,13 +202,21 @@ public final class DateFormat {
                     yield new Calendar(
                             NamedDateFormats.createParser(name, strict),
                             NamedDateFormats.createPrinter(namedPattern),
-                            false);
+                            false,
+                            name.equals("date") || name.equals("year_month_day"));
                 }
-                DateTimeFormatter formatter =
-                        DateTimeFormatter.ofPattern(text, locale).withResolverStyle(ResolverStyle.STRICT);
+                DateTimeFormatter formatter = DateTimeFormatter.ofPattern(replaceWeekBasedYear(text), locale)
+                        .withResolverStyle(ResolverStyle.STRICT);
                 yield new Calendar(formatter, formatter, false);
             }
         };
+    }
+
+    /** Without a week, {@code Y} is the calendar year. */
+    private static String replaceWeekBasedYear(String pattern) {
+        return pattern.replaceAll("'[^']*'", "").contains("w")
+                ? pattern
+                : QUOTED_TEXT_OR_YEAR.matcher(pattern).replaceAll(match -> match.group(1) == null ? "u" : "$1");
     }
 
     private sealed interface Alternative {
@@ -219,7 +253,12 @@ public final class DateFormat {
         }
     }
 
-    private record Calendar(DateTimeFormatter parser, DateTimeFormatter printer, boolean iso) implements Alternative {
+    private record Calendar(DateTimeFormatter parser, DateTimeFormatter printer, boolean iso, boolean hasOptionalMonth)
+            implements Alternative {
+        Calendar(DateTimeFormatter parser, DateTimeFormatter printer, boolean iso) {
+            this(parser, printer, iso, iso);
+        }
+
         @Override
         public @Nullable Instant parse(String text, ZoneId zone, boolean roundUp) {
             // The unresolved form rejects a mismatch without an exception, and tells which fields are missing.
@@ -238,12 +277,26 @@ public final class DateFormat {
                             : parser)
                     .parse(text);
             LocalDate date = resolveDate(resolved, WeekFields.of(parser.getLocale()));
-            LocalTime time = LocalTime.of(
-                    getField(resolved, HOUR_OF_DAY, getField(resolved, ChronoField.HOUR_OF_AMPM, roundUp ? 23 : 0)),
-                    getField(present, MINUTE_OF_HOUR, roundUp ? 59 : 0),
-                    getField(present, SECOND_OF_MINUTE, roundUp ? 59 : 0),
-                    getField(present, NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
-            ZoneId effectiveZone = Objects.requireNonNullElse(resolved.query(TemporalQueries.zone()), zone);
+            if (getField(present, HOUR_OF_DAY, 0) == 24
+                    && resolved.query(TemporalQueries.localDate()) != null
+                    && getField(present, DAY_OF_MONTH, 0) > date.minusDays(1).getDayOfMonth()) {
+                return null;
+            }
+            LocalTime time =
+                    present.isSupported(ChronoField.MILLI_OF_DAY) || present.isSupported(ChronoField.NANO_OF_DAY)
+                            ? LocalTime.from(resolved)
+                            : LocalTime.of(
+                                    getField(
+                                            resolved,
+                                            HOUR_OF_DAY,
+                                            getField(resolved, ChronoField.HOUR_OF_AMPM, roundUp ? 23 : 0)),
+                                    getField(present, MINUTE_OF_HOUR, roundUp ? 59 : 0),
+                                    getField(present, SECOND_OF_MINUTE, roundUp ? 59 : 0),
+                                    getField(present, NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
+            // A zone name such as CST is ambiguous, so an offset has precedence.
+            ZoneId effectiveZone = present.isSupported(ChronoField.OFFSET_SECONDS)
+                    ? ZoneOffset.from(resolved)
+                    : Objects.requireNonNullElse(resolved.query(TemporalQueries.zone()), zone);
             return ZonedDateTime.of(date, time, effectiveZone).toInstant();
         }
 

@@ -84,6 +84,10 @@ public final class FieldTypes {
                 .orElse(null);
     }
 
+    public boolean hasType(String field, ValueType type) {
+        return formatsByField.getOrDefault(field, Set.of()).stream().anyMatch(format -> format.type() == type);
+    }
+
     /** Returns the type that can show every value of the field, or null if no index has it. Throws status 400 if there is none. */
     public @Nullable ValueType findSortType(String field) {
         Set<ValueType> types = EnumSet.noneOf(ValueType.class);

@@ -6,6 +6,7 @@ import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -157,8 +158,31 @@ public final class HighlightTerms {
             lowest = Math.min(lowest, displacement);
             highest = Math.max(highest, displacement);
         }
-        for (int index = 0; highest - lowest <= clause.slop && index < displacements.length; index++) {
+        if (highest - lowest > clause.slop && !fitWindow(clause, shift, tokensByPosition, displacements)) {
+            return;
+        }
+        for (int index = 0; index < displacements.length; index++) {
             matchedPositions.set(shift + clause.positions[index] + displacements[index]);
         }
+    }
+
+    /** Looks for {@code displacements} that differ by at most the slop, where the nearest occurrences do not. */
+    private static boolean fitWindow(
+            Clause clause, int shift, Map<Integer, Token> tokensByPosition, int[] displacements) {
+        Arrays.fill(displacements, 1, displacements.length, -clause.slop);
+        int highest = 0;
+        int index = 1;
+        while (index < displacements.length && highest <= clause.slop) {
+            Token token = tokensByPosition.get(shift + clause.positions[index] + displacements[index]);
+            if (displacements[index] >= highest - clause.slop
+                    && token != null
+                    && clause.terms.get(index).test(token.term())) {
+                index++;
+            } else if (++displacements[index] > highest) {
+                highest = displacements[index];
+                index = 1;
+            }
+        }
+        return highest <= clause.slop;
     }
 }

@@ -114,7 +114,18 @@ public final class QueryParser {
         }
         String minimumShouldMatch = fields.getString("minimum_should_match");
         fields.getChoice("adjust_pure_negative", "true");
+        boolean startsWithIndexFilter = JsonFields.toElements(fields.getNode("filter")).stream()
+                .limit(1)
+                .anyMatch(filter -> filter.path("terms").has("_index"));
         return context -> {
+            // The clauses for other indices, such as their alias filters, need not fit the mapping of this one.
+            if (startsWithIndexFilter
+                    && clauses.getOrDefault(BooleanClause.Occur.FILTER, List.of())
+                            .getFirst()
+                            .toQuery(context)
+                            .equals(Queries.NONE)) {
+                return Queries.NONE;
+            }
             BooleanQuery.Builder builder = new BooleanQuery.Builder();
             clauses.forEach((occur, definitions) -> {
                 for (QueryDefinition definition : definitions) {

@@ -143,7 +143,8 @@ final class TextQueries {
                 ? field.newPhraseQuery(
                         tokens.stream().map(Token::term).toList(),
                         tokens.stream().mapToInt(Token::position).toArray(),
-                        0)
+                        0,
+                        context::reserveBytes)
                 : field.newTermQuery(new BytesRef(QueryStringOptions.normalizeText(field, text)));
         return FieldQueries.addNumericStrings(context, field, List.of(TextNode.valueOf(text)), query);
     }
@@ -165,7 +166,7 @@ final class TextQueries {
                 throw new IllegalArgumentException("a phrase with [slop] has [" + terms.size()
                         + "] terms, which exceeds the limit of [" + MAX_SLOPPY_TERM_COUNT + "]");
             }
-            return field.newPhraseQuery(terms, positions, options.slop());
+            return field.newPhraseQuery(terms, positions, options.slop(), context::reserveBytes);
         }
         List<Query> clauses = terms.stream()
                 .map(term -> options.fuzziness().isExact()

@@ -148,10 +148,10 @@ class LuceneEquivalenceTest {
                 List<BytesRef> commonTerms = random.ints(3, 0, 2)
                         .mapToObj(number -> new BytesRef("common" + number))
                         .toList();
-                queries.add(field.newPhraseQuery(commonTerms, new int[] {0, 1, 2 + random.nextInt(2)}, 0));
-                queries.add(field.newPhraseQuery(List.of(first, second), new int[] {0, 1}, 0));
+                queries.add(field.newPhraseQuery(commonTerms, new int[] {0, 1, 2 + random.nextInt(2)}, 0, _ -> {}));
+                queries.add(field.newPhraseQuery(List.of(first, second), new int[] {0, 1}, 0, _ -> {}));
                 queries.add(field.newPhraseQuery(
-                        List.of(new BytesRef("common0"), second), new int[] {0, 1}, random.nextInt(3)));
+                        List.of(new BytesRef("common0"), second), new int[] {0, 1}, random.nextInt(3), _ -> {}));
             }
         }
     }

@@ -20,6 +20,7 @@ import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +63,7 @@ class PhraseCacheTest {
                 IndexSearcher searcher = view.getSearcher();
                 LeafReaderContext leaf = searcher.getLeafContexts().getFirst();
                 PhraseQuery phrase = createPhrase(view, "a b");
-                Query query = ExactPhraseQuery.optimizePhrase(phrase);
+                Query query = ExactPhraseQuery.optimizePhrase(phrase, _ -> {});
                 List<Integer> knownCounts = new ArrayList<>();
                 for (int remaining = 2; remaining > 0; remaining--) {
                     findTopHits(searcher, query);
@@ -85,6 +86,28 @@ class PhraseCacheTest {
         return new PhraseQuery(view.getField("text").getMapping().getIndexedName(), text.split(" ", -1));
     }
 
+    @Test
+    void matchesAPhraseWhoseLeadingStopWordWasRemoved() throws IOException {
+        try (TestIndex index = new TestIndex(directory, "{}")) {
+            for (int number = 0; number < 100; number++) {
+                index.index("id-" + number, "{\"text\":\"a b\"}");
+            }
+            try (SearchView view = index.acquireView()) {
+                Query phrase = view.getFieldVariants("text")
+                        .getFirst()
+                        .newPhraseQuery(List.of(new BytesRef("a"), new BytesRef("b")), new int[] {1, 2}, 0, _ -> {});
+                IndexSearcher searcher = view.getSearcher();
+                Weight weight = searcher.createWeight(searcher.rewrite(phrase), ScoreMode.COMPLETE, 1);
+                // A leadCost of 1 selects Lucene's matcher.
+                assertThat(weight.scorerSupplier(searcher.getLeafContexts().getFirst())
+                                .get(1)
+                                .iterator()
+                                .nextDoc())
+                        .isZero();
+            }
+        }
+    }
+
     private void compareWithLucene(SearchView view, PhraseQuery phrase, int documentCount) throws IOException {
         List<UnaryOperator<Query>> shapes = new ArrayList<>(List.of(query -> query, query -> new BoostQuery(query, 3)));
         int start = random.nextInt(documentCount);
@@ -103,7 +126,7 @@ class PhraseCacheTest {
         IndexSearcher searcher = view.getSearcher();
         for (UnaryOperator<Query> shape : shapes) {
             Query expected = shape.apply(phrase);
-            Query actual = shape.apply(ExactPhraseQuery.optimizePhrase(phrase));
+            Query actual = shape.apply(ExactPhraseQuery.optimizePhrase(phrase, _ -> {}));
             assertThat(searcher.count(actual)).as("%s", actual).isEqualTo(searcher.count(expected));
             assertThat(findTopHits(searcher, actual)).as("%s", actual).isEqualTo(findTopHits(searcher, expected));
         }

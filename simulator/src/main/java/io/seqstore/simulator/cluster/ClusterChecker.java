@@ -154,6 +154,11 @@ public final class ClusterChecker {
             intactCopies.removeIf(key -> key.shardId().equals(shard.shardId()));
             checkpointsAtDiskLoss.keySet().removeIf(key -> key.shardId().equals(shard.shardId()));
         } else if (shard.primaryNode() != null && shard.primaryTerm() > previous.primaryTerm()) {
+            checkRule(
+                    previous.primaryNode() == null || shard.findCandidate(previous.primaryNode()) != null,
+                    "P1: a primary stopped being a candidate before its successor had acted",
+                    previous,
+                    shard);
             requireIntactCandidate(previous, shard);
         }
         countStateIf(shard.primaryNode() == null && shard.handoffNode() != null, Coverage.State.MERGE_BEFORE_PROMOTION);

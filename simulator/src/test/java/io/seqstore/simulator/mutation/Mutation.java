@@ -359,6 +359,11 @@ enum Mutation {
             "eligibleCopies.add(peer.identity);",
             "",
             "EligibleCopyScenarioTest#secondToLastCopyTakesOverFromAnErasedLastOne"),
+    RESIGN_WITHOUT_ELIGIBILITY(
+            "primary/InSyncManager",
+            "eligibleCopies.add(ownCopy);",
+            "",
+            "EligibleCopyScenarioTest#primaryThatResignsToASilentReplicaTakesOverAgain"),
     COUNT_DEAD_COPY_AS_WRITABLE(
             "primary/InSyncManager",
             "&& canAcknowledge(peer)",

@@ -223,6 +223,33 @@ class EligibleCopyScenarioTest extends Scenario {
         assertThat(offeredWhileEligible).isFalse();
     }
 
+    @Test
+    void stoppingPrimaryStaysACandidateAfterAHandoffToADeadReplica() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        scheduler.runFor(1_000);
+        List.of(replicaA, replicaB).forEach(SimulatedNode::cutPower);
+        primary.stopGracefully();
+        cluster.runUntil("the primary has resigned", () -> getShard().primaryTerm() > 1);
+
+        assertThat(getShard().findCandidate(primary.getName())).isNotNull();
+        cluster.runUntil("the node stops", () -> primary.findProcess() == null);
+        primary.startProcess();
+        scheduler.runFor(15_000);
+        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+    }
+
+    @Test
+    void primaryThatResignsToASilentReplicaTakesOverAgain() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        List.of(replicaA, replicaB).forEach(SimulatedNode::cutPower);
+        startWrite(WriteAction.INDEX, "unacknowledged");
+        cluster.runUntil("the primary has resigned", () -> getShard().primaryTerm() > 1);
+
+        assertThat(getEligibleNodes()).containsExactly(primary.getName());
+        scheduler.runFor(15_000);
+        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+    }
+
     private void restartPrimaryAlone() {
         indexDocument("a");
         List.of(replicaA, replicaB).forEach(this::stopAndAwaitRemoval);

@@ -43,7 +43,7 @@ public record IdKey(byte[] bytes, long hash) {
 
     /** Returns the timestamp of a request key, or -1 for a document key. */
     static long decodeRequestMillis(byte[] buffer, int keyOffset) {
-        return buffer[keyOffset] == REQUEST_PREFIX
+        return keyOffset < buffer.length && buffer[keyOffset] == REQUEST_PREFIX
                 ? RequestId.readFrom(new WireReader(buffer, keyOffset + 1, 2 * Long.BYTES))
                         .getTimestampMillis()
                 : -1;

@@ -42,7 +42,7 @@ final class SearchTimings {
                         .utf8ToString());
         Query common = message.newTermQuery(new BytesRef("failed"));
         Query phrase = message.newPhraseQuery(
-                List.of(new BytesRef("connection"), new BytesRef("closed")), new int[] {0, 1}, 0);
+                List.of(new BytesRef("connection"), new BytesRef("closed")), new int[] {0, 1}, 0, _ -> {});
         Query conjunction = new BooleanQuery.Builder()
                 .add(common, Occur.FILTER)
                 .add(createKeywordQuery("log.level", "ERROR"), Occur.FILTER)

@@ -5,12 +5,15 @@ import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +24,32 @@ import org.jspecify.annotations.Nullable;
 public record BucketPath(List<String> names, String gapPolicy) {
     private static final Pattern ELEMENT = Pattern.compile("([^\\[]+)\\['?(.+?)'?]");
 
-    static BucketPath parse(String text, String gapPolicy) {
+    /** @param spansBuckets whether the rest of the path is read in each bucket of its first aggregation */
+    static BucketPath parse(String text, String gapPolicy, PathScope root, boolean spansBuckets) {
         List<String> names = new ArrayList<>();
-        String[] elements = text.split(">", -1);
-        for (int index = 0; index < elements.length; index++) {
-            Matcher keyed = ELEMENT.matcher(elements[index]);
-            names.addAll(
-                    keyed.matches()
-                            ? List.of(keyed.group(1), keyed.group(2))
-                            : List.of(elements[index].split("\\.", index == elements.length - 1 ? 2 : 1)));
+        Deque<String> elements = new ArrayDeque<>(List.of(text.split(">", -1)));
+        PathScope scope = root;
+        while (!elements.isEmpty()) {
+            String element = elements.removeFirst();
+            if (scope.kind() == PathScope.Kind.MULTI_BUCKET && !element.equals("_bucket_count")) {
+                throw StoreException.ofIllegalArgument(
+                        "[buckets_path] [" + text + "] does not select one bucket of [" + names.getLast() + "]");
+            }
+            if (scope.kind() != PathScope.Kind.SINGLE_BUCKET) {
+                names.add(element);
+                continue;
+            }
+            Matcher keyed = ELEMENT.matcher(element);
+            String name = scope.resolveName(keyed.matches() ? keyed.group(1) : element);
+            names.add(name);
+            scope = keyed.matches() || (spansBuckets && names.size() == 1)
+                    ? scope.getChild(name).selectBucket()
+                    : scope.getChild(name);
+            if (keyed.matches()) {
+                names.add(keyed.group(2));
+            } else if (!name.equals(element)) {
+                elements.addFirst(element.substring(name.length() + 1));
+            }
         }
         return new BucketPath(names, gapPolicy);
     }
@@ -60,11 +80,14 @@ public record BucketPath(List<String> names, String gapPolicy) {
         JsonNode buckets = result.path("buckets");
         return buckets.isObject()
                 ? buckets.propertyStream().toList()
-                : buckets.valueStream()
-                        .map(bucket -> Map.entry(
-                                bucket.path(bucket.has("key_as_string") ? "key_as_string" : "key")
-                                        .asText(),
-                                bucket))
+                : IntStream.range(0, buckets.size())
+                        .mapToObj(index -> {
+                            JsonNode bucket = buckets.get(index);
+                            return Map.entry(
+                                    bucket.path(bucket.has("key_as_string") ? "key_as_string" : "key")
+                                            .asText(Integer.toString(index)),
+                                    bucket);
+                        })
                         .toList();
     }
 

@@ -10,8 +10,6 @@ import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -47,6 +45,10 @@ public record Pipeline(
     record Output(Pipeline pipeline, boolean typedKeys, SearchTask task) {
         ObjectNode addResult(ObjectNode bucket, String typeName) {
             task.reserveBytes(RESULT_BYTES);
+            if (!typedKeys && bucket.has(pipeline.name)) {
+                throw StoreException.ofIllegalArgument(
+                        "the name of pipeline aggregation [" + pipeline.name + "] is a field of its bucket");
+            }
             ObjectNode result = bucket.putObject(typedKeys ? typeName + "#" + pipeline.name : pipeline.name);
             return pipeline.meta == null ? result : result.set("meta", pipeline.meta);
         }
@@ -71,7 +73,8 @@ public record Pipeline(
     }
 
     /** @param parentType the type of the enclosing aggregation, or "" at the top level */
-    public static Pipeline parse(String name, String type, JsonNode body, @Nullable JsonNode meta, String parentType) {
+    public static Pipeline parse(
+            String name, String type, JsonNode body, @Nullable JsonNode meta, String parentType, PathScope scope) {
         if (SERIES_TYPES.contains(type)
                 ? !parentType.endsWith("histogram")
                 : BUCKET_TYPES.contains(type) && Set.of("", "filter", "missing").contains(parentType)) {
@@ -86,7 +89,7 @@ public record Pipeline(
                 : fields.getChoice("gap_policy", "skip", "insert_zeros", "keep_values");
         List<BucketPath> inputs = new ArrayList<>();
         Function<String, BucketPath> paths = text -> {
-            inputs.add(BucketPath.parse(text, gapPolicy));
+            inputs.add(BucketPath.parse(text, gapPolicy, scope, SIBLING_TYPES.contains(type)));
             return inputs.getLast();
         };
         Operation operation = BUCKET_TYPES.contains(type)
@@ -98,25 +101,26 @@ public record Pipeline(
         return pipeline;
     }
 
-    /** Returns {@code pipelines} so that each follows those that it reads. Throws status 400 for an unknown name or a cycle. */
-    public static List<Pipeline> orderByDependency(List<Pipeline> pipelines, Collection<String> siblingNames) {
-        Set<String> available = new HashSet<>(siblingNames);
-        available.addAll(List.of("_count", "_key"));
-        List<Pipeline> remaining = new ArrayList<>(pipelines);
+    /** Returns {@code pipelines} so that each follows those that it reads. Throws status 400 for a cycle. */
+    public static List<Pipeline> orderByDependency(List<Pipeline> pipelines) {
         List<Pipeline> ordered = new ArrayList<>();
-        while (!remaining.isEmpty()) {
-            Pipeline next = remaining.stream()
-                    .filter(pipeline -> pipeline.inputs.stream()
-                            .map(BucketPath::getFirstName)
-                            .allMatch(available::contains))
-                    .findFirst()
-                    .orElseThrow(() -> StoreException.ofIllegalArgument("[buckets_path] of ["
-                            + remaining.getFirst().name + "] names an unknown aggregation, or is part of a cycle"));
-            remaining.remove(next);
-            ordered.add(next);
-            available.add(next.name);
-        }
+        pipelines.forEach(pipeline -> pipeline.addAfterInputs(pipelines, ordered, 0));
         return ordered;
+    }
+
+    private void addAfterInputs(List<Pipeline> pipelines, List<Pipeline> ordered, int depth) {
+        if (depth > pipelines.size()) {
+            throw StoreException.ofIllegalArgument("[buckets_path] of [" + name + "] is part of a cycle");
+        }
+        if (!ordered.contains(this)) {
+            for (BucketPath input : inputs) {
+                pipelines.stream()
+                        .filter(pipeline -> pipeline.name.equals(input.getFirstName()))
+                        .findFirst()
+                        .ifPresent(pipeline -> pipeline.addAfterInputs(pipelines, ordered, depth + 1));
+            }
+            ordered.add(this);
+        }
     }
 
     /** @param buckets see {@link Operation#apply} */

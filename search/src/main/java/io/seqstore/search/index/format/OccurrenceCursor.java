@@ -1,5 +1,6 @@
 package io.seqstore.search.index.format;
 
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.ArrayUtil;
 
 /** Reads the {@link Occurrences} of one term of a phrase, a block at a time. */
@@ -11,9 +12,11 @@ final class OccurrenceCursor {
 
     private final PostingsBlock block;
     private final int[] documents = new int[PostingsBlock.MAX_DOCUMENTS];
+    private final LongConsumer allocationListener;
     private int index;
 
-    OccurrenceCursor(TermCursor term, int phrasePosition) {
+    OccurrenceCursor(TermCursor term, int phrasePosition, LongConsumer allocationListener) {
+        this.allocationListener = allocationListener;
         this.phrasePosition = phrasePosition;
         documentCount = term.docFreq();
         block = term.createPostingsBlock();
@@ -28,7 +31,10 @@ final class OccurrenceCursor {
         }
         count = block.occurrenceCount;
         index = 0;
-        occurrences = ArrayUtil.growNoCopy(occurrences, count);
+        if (count > occurrences.length) {
+            allocationListener.accept((long) Long.BYTES * (ArrayUtil.oversize(count, Long.BYTES) - occurrences.length));
+            occurrences = ArrayUtil.growNoCopy(occurrences, count);
+        }
         block.decodeOccurrences(documents, occurrences);
         return true;
     }

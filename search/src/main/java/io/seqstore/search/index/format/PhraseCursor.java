@@ -2,6 +2,7 @@ package io.seqstore.search.index.format;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.LongConsumer;
 import org.apache.lucene.search.AbstractDocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -16,10 +17,15 @@ public final class PhraseCursor extends AbstractDocIdSetIterator {
     private int matchCount;
     private int index;
 
-    /** Each of {@code termCursors} is on the term that the phrase has at the corresponding one of {@code positions}. */
-    public PhraseCursor(TermCursor[] termCursors, int[] positions) {
+    /**
+     * Each of {@code termCursors} is on the term that the phrase has at the corresponding one of {@code positions}.
+     *
+     * @param allocationListener receives the byte count by which a buffer is about to grow
+     */
+    public PhraseCursor(TermCursor[] termCursors, int[] positions, LongConsumer allocationListener) {
         terms = new OccurrenceCursor[positions.length];
-        Arrays.setAll(terms, number -> new OccurrenceCursor(termCursors[number], positions[number]));
+        Arrays.setAll(
+                terms, number -> new OccurrenceCursor(termCursors[number], positions[number], allocationListener));
         Arrays.sort(terms, Comparator.comparingInt(term -> term.documentCount));
     }
 

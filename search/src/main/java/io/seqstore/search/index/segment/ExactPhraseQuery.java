@@ -1,6 +1,7 @@
 package io.seqstore.search.index.segment;
 
 import java.io.IOException;
+import java.util.function.LongConsumer;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
@@ -13,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class ExactPhraseQuery extends Query {
     private final PhraseQuery phrase;
 
-    private ExactPhraseQuery(PhraseQuery phrase) {
+    private final LongConsumer budget;
+
+    private ExactPhraseQuery(PhraseQuery phrase, LongConsumer budget) {
         this.phrase = phrase;
+        this.budget = budget;
     }
 
-    /** Returns the fastest equivalent of {@code phrase}. */
-    public static Query optimizePhrase(PhraseQuery phrase) {
-        return phrase.getSlop() == 0 && phrase.getTerms().length > 1 ? new ExactPhraseQuery(phrase) : phrase;
+    /** Returns the fastest equivalent of {@code phrase}. {@code budget} receives the size of each buffer before it is allocated. */
+    public static Query optimizePhrase(PhraseQuery phrase, LongConsumer budget) {
+        return phrase.getSlop() == 0 && phrase.getTerms().length > 1 ? new ExactPhraseQuery(phrase, budget) : phrase;
     }
 
     @Override
@@ -31,7 +35,7 @@ public final class ExactPhraseQuery extends Query {
 
     @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
-        return new ExactPhraseWeight(this, phrase, searcher, scoreMode, boost);
+        return new ExactPhraseWeight(this, phrase, searcher, scoreMode, boost, budget);
     }
 
     @Override

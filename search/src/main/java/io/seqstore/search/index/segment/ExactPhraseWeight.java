@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
@@ -57,10 +59,20 @@ final class ExactPhraseWeight extends Weight {
     private final BitSet requestedLeaves = new BitSet();
 
     private @Nullable Weight luceneWeight;
+    private final LongConsumer budget;
+    /** Segments are searched one at a time, so only the largest cursor is charged. */
+    private long maxCursorBytes;
 
-    ExactPhraseWeight(Query query, PhraseQuery phrase, IndexSearcher searcher, ScoreMode scoreMode, float boost)
+    ExactPhraseWeight(
+            Query query,
+            PhraseQuery phrase,
+            IndexSearcher searcher,
+            ScoreMode scoreMode,
+            float boost,
+            LongConsumer budget)
             throws IOException {
         super(query);
+        this.budget = budget;
         this.phrase = phrase;
         this.cacheKey = new PhraseMatches.Key(phrase);
         this.searcher = searcher;
@@ -111,7 +123,7 @@ final class ExactPhraseWeight extends Weight {
                 if (leadCost < cost() / POSTINGS_PER_CANDIDATE) {
                     return getLuceneWeight().scorerSupplier(leaf).get(leadCost);
                 }
-                PhraseCursor cursor = new PhraseCursor(terms, phrase.getPositions());
+                PhraseCursor cursor = createCursor(terms);
                 NumericDocValues norms = leaf.reader().getNormValues(phrase.getField());
                 PhraseMatches matches = loadMatches(leaf, cursor, norms);
                 return matches == null
@@ -134,6 +146,15 @@ final class ExactPhraseWeight extends Weight {
     @Override
     public boolean isCacheable(LeafReaderContext leaf) {
         return false;
+    }
+
+    private PhraseCursor createCursor(TermCursor[] terms) {
+        AtomicLong cursorBytes = new AtomicLong();
+        return new PhraseCursor(terms, phrase.getPositions(), byteCount -> {
+            long excessBytes = Math.max(0, cursorBytes.addAndGet(byteCount) - maxCursorBytes);
+            maxCursorBytes += excessBytes;
+            budget.accept(excessBytes);
+        });
     }
 
     private @Nullable PhraseMatches findCachedMatches(LeafReaderContext leaf) {

@@ -102,7 +102,7 @@ class SegmentRoundTripTest {
             assertArrayEquals(occurrences, iterated.build().toArray());
 
             LongStream.Builder decoded = LongStream.builder();
-            OccurrenceCursor cursor = new OccurrenceCursor(terms, 0);
+            OccurrenceCursor cursor = new OccurrenceCursor(terms, 0, _ -> {});
             while (cursor.loadBlock(0)) {
                 Arrays.stream(cursor.occurrences, 0, cursor.count).forEach(decoded);
             }

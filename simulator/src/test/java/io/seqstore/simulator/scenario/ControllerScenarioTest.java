@@ -95,6 +95,8 @@ class ControllerScenarioTest extends Scenario {
         ControllerGroup group = (ControllerGroup) controller;
         ControllerMachine deposed = group.findLeader();
         deposed.stallRaftThread(20_000);
+        // The witness in a heartbeat would end its leadership without any confirmation.
+        cluster.getNodes().forEach(node -> network.blockLink(node.getName(), deposed.getName()));
         for (ControllerMachine peer : group.beginFaults()) {
             if (!peer.equals(deposed)) {
                 network.blockLink(peer.getName(), deposed.getName());

@@ -11,6 +11,7 @@ import io.seqstore.cli.cluster.LocalNode;
 import io.seqstore.common.Release;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.History;
 import io.seqstore.tests.history.Outcome;
@@ -19,6 +20,7 @@ import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.upgrade.NextRelease;
 import io.seqstore.tests.upgrade.NextReleaseCode;
 import io.seqstore.tests.workload.WorkloadOptions;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,7 +30,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The procedure of docs/upgrade.md on six nodes under recorded load: upgrade, roll back, upgrade again and finalize. */
@@ -43,16 +47,9 @@ class RollingUpgradeIT {
     private TestCluster cluster;
 
     @Test
-    void upgradesRollsBackAndFinalizesUnderLoad(@TempDir Path buildDirectory) throws Exception {
+    void upgradesRollsBackAndFinalizesUnderLoad(@TempDir Path buildDirectory) throws Throwable {
         String nextBuild = NextRelease.compileBuild(buildDirectory);
-        WorkloadOptions options = new WorkloadOptions();
-        options.shardCount = 6;
-        options.keyCount = 60;
-        try (FaultScenario started = FaultScenario.start(TestCluster.builder(6).withRackCount(3), options)) {
-            scenario = started;
-            cluster = started.cluster;
-            cluster.waitForGreen();
-
+        runUnderLoad(CURRENT_BUILD, () -> {
             restartRack(RACKS.getFirst(), nextBuild);
             verifyMixedCluster();
             restartRacks(RACKS.subList(1, 3), nextBuild);
@@ -62,6 +59,42 @@ class RollingUpgradeIT {
             restartRacks(RACKS, nextBuild);
             finalizeUpgrade();
             verifyPreviousReleaseRefusesDirectory(nextBuild);
+        });
+    }
+
+    @Test
+    @Tag("external")
+    void upgradesFromTheRealPreviousReleaseUnderLoad() throws Throwable {
+        // The nodes load the fault injector from the test classes.
+        Path testClasses = Path.of(
+                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
+        String previousBuild =
+                TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
+        runUnderLoad(previousBuild, () -> {
+            restartRacks(RACKS, CURRENT_BUILD);
+            cluster.getClient().post("/check-*/_flush").requireSuccess();
+            restartRacks(RACKS.reversed(), previousBuild);
+            assertThat(getLevels().findValuesAsText("release")).containsExactly("0.2.0");
+            restartRacks(RACKS, CURRENT_BUILD);
+            assertThat(getLevels().required("feature_level").asInt()).isOne();
+            assertThat(runSeqstore("finalize-upgrade", "--level=2", getUrlOption())
+                            .requireStatus(0))
+                    .contains("the cluster is at feature level 2");
+            restartRack(RACKS.getFirst(), CURRENT_BUILD);
+        });
+    }
+
+    private void runUnderLoad(String firstBuild, Executable procedure) throws Throwable {
+        WorkloadOptions options = new WorkloadOptions();
+        options.shardCount = 6;
+        options.keyCount = 60;
+        try (FaultScenario started =
+                FaultScenario.start(TestCluster.builder(6).withRackCount(3).withClassPath(firstBuild), options)) {
+            scenario = started;
+            cluster = started.cluster;
+            cluster.waitForGreen();
+
+            procedure.execute();
 
             for (String index : addedIndices) {
                 JsonNode count =

@@ -44,6 +44,7 @@ public final class TestCluster implements AutoCloseable {
         private int rackCount;
         private boolean dedicatedControllers;
         private String heap = "384m";
+        private String classPath = System.getProperty("java.class.path");
 
         private Builder(int nodeCount) {
             this.nodeCount = nodeCount;
@@ -61,6 +62,11 @@ public final class TestCluster implements AutoCloseable {
         /** Adds the processes {@code controller-1} to {@code controller-3}. */
         public Builder withDedicatedControllers() {
             dedicatedControllers = true;
+            return this;
+        }
+
+        public Builder withClassPath(String build) {
+            classPath = build;
             return this;
         }
 
@@ -107,16 +113,21 @@ public final class TestCluster implements AutoCloseable {
 
     private TestCluster(Builder builder) throws IOException {
         ports = PortReservation.reserve(ClusterOptions.getPortCount(builder.nodeCount, builder.dedicatedControllers));
+        Path directory = Files.createTempDirectory("seqstore-" + findTestName() + "-");
+        Map<String, String> settings = new LinkedHashMap<>(builder.settings);
+        // Tests delete it to simulate a reboot, and it is deleted with the cluster.
+        settings.putIfAbsent("path.runtime", directory + "/{node}/runtime");
         ClusterOptions options = new ClusterOptions(
                 builder.nodeCount,
                 builder.rackCount,
                 ports.getBasePort(),
                 builder.dedicatedControllers,
                 builder.heap,
-                builder.settings,
+                settings,
                 builder.jvmOptions,
                 List.of());
-        processes = LocalCluster.create(Files.createTempDirectory("seqstore-" + findTestName() + "-"), options);
+        processes = LocalCluster.create(directory, options);
+        processes.getNodes().forEach(node -> processes.setClassPath(node, builder.classPath));
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 

@@ -45,6 +45,7 @@ public final class LocalCluster {
     private final ClusterOptions options;
     private final List<LocalNode> nodes;
     private final Map<String, Long> recordedPids = new ConcurrentHashMap<>();
+    private final Map<String, Path> startLogFiles = new ConcurrentHashMap<>();
     private final Map<String, Process> childProcesses = new ConcurrentHashMap<>();
     private final Map<String, String> classPaths = new ConcurrentHashMap<>();
 
@@ -107,7 +108,8 @@ public final class LocalCluster {
         if (child != null && child.isAlive()) {
             return Optional.of(child.toHandle());
         }
-        String marker = ServerCommandLine.getMarkerArgument(node);
+        // The directory may have been renamed since the process started.
+        String marker = ServerCommandLine.getMarkerArgument(getStartLogFile(node));
         return Optional.ofNullable(recordedPids.get(node.name()))
                 .flatMap(ProcessHandle::of)
                 .filter(process -> process.info().commandLine().orElse("").contains(marker));
@@ -171,6 +173,11 @@ public final class LocalCluster {
         process.getOutputStream().close();
         childProcesses.put(node.name(), process);
         recordedPids.put(node.name(), process.pid());
+        startLogFiles.remove(node.name());
+    }
+
+    private Path getStartLogFile(LocalNode node) {
+        return startLogFiles.getOrDefault(node.name(), node.getLogFile());
     }
 
     /** Sends SIGTERM and waits for the processes to exit. Returns the nodes that needed SIGKILL after a minute. */
@@ -266,6 +273,9 @@ public final class LocalCluster {
                 if (node.hasNonNull("pid")) {
                     recordedPids.put(
                             node.path("name").asText(), node.path("pid").asLong());
+                    startLogFiles.put(
+                            node.path("name").asText(),
+                            Path.of(node.path("log_file").asText()));
                 }
             }
         }
@@ -282,7 +292,7 @@ public final class LocalCluster {
                     .put("http_url", node.getHttpUrl())
                     .put("pid", recordedPids.get(node.name()))
                     .put("data_directory", node.getDataDirectory().toString())
-                    .put("log_file", node.getLogFile().toString());
+                    .put("log_file", getStartLogFile(node).toString());
         }
         state.putPOJO("options", options);
         Path temporaryFile = directory.resolve(STATE_FILE_NAME + ".tmp");

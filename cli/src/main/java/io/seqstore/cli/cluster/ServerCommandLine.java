@@ -23,8 +23,8 @@ final class ServerCommandLine {
     private ServerCommandLine() {}
 
     /** Returns the argument that distinguishes the node's process from a later process with the same pid. */
-    static String getMarkerArgument(LocalNode node) {
-        return "-Dseqstore.local.log=" + node.getLogFile();
+    static String getMarkerArgument(Path logFile) {
+        return "-Dseqstore.local.log=" + logFile;
     }
 
     static List<String> build(LocalNode node, List<LocalNode> nodes, ClusterOptions options, String classPath)
@@ -36,7 +36,7 @@ final class ServerCommandLine {
         if (!cpuLists.isEmpty()) {
             command.addAll(List.of("taskset", "--cpu-list", cpuLists.get(nodes.indexOf(node) % cpuLists.size())));
         }
-        List<String> jvmOptions = new ArrayList<>(List.of(getMarkerArgument(node)));
+        List<String> jvmOptions = new ArrayList<>(List.of(getMarkerArgument(node.getLogFile())));
         Path cacheFile = findAotCacheFile();
         if (cacheFile != null && FileLookups.exists(cacheFile)) {
             jvmOptions.addAll(List.of("-XX:AOTCache=" + cacheFile, "-XX:+VerifySharedSpaces"));
@@ -87,7 +87,6 @@ final class ServerCommandLine {
         settings.put("node.rack", node.rack());
         settings.put("node.host_id", node.name());
         settings.put("path.data", node.getDataDirectory().toString());
-        settings.put("path.runtime", node.directory().resolve("runtime").toString());
         settings.put("http.port", Integer.toString(node.httpPort()));
         settings.put("transport.port", Integer.toString(node.transportPort()));
         if (nodes.size() > 1) {

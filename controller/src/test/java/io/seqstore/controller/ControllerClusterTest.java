@@ -399,7 +399,9 @@ class ControllerClusterTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void controllerOnTheDirectoryOfAnotherClusterIsRefused(boolean hasWitness) throws IOException {
-        createForeignDirectory();
+        try (var foreign = new EmbeddedControllers(directory.resolve("foreign"), "a", "b")) {
+            foreign.getClient("a").fetchLatestMetadata().join();
+        }
         cluster.killMembers("a");
         replaceDirectory("a", "foreign/a");
         if (!hasWitness) {
@@ -444,6 +446,18 @@ class ControllerClusterTest {
         cluster.awaitRegistrations();
 
         assertThat(putEntry("last", "1").getNode("d").getAddress()).isEqualTo(cluster.getAddress("d"));
+    }
+
+    @Test
+    void voterRemovalDoesNotCountALiveNodeThatDoesNotVote() {
+        List<String> followers = cluster.findFollowers();
+        cluster.getServer(followers.getFirst()).getCore().getRaft().stop().join();
+
+        assertThatThrownBy(() -> cluster.getAnyClient()
+                        .changeVoters(null, followers.getLast())
+                        .join())
+                .hasMessageContaining("not a majority");
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
     }
 
     private void createForeignDirectory() throws IOException {

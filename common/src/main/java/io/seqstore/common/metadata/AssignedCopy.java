@@ -14,7 +14,7 @@ import io.seqstore.common.wire.WireWriter;
  * @param mayHaveMissedWrites the shard was writable at some time since the copy left the in-sync set, or the
  *     copy is new, has failed or is on a replaced disk
  * @param mayBeEmpty the copy has not been in sync since it was assigned or since its disk was replaced
- * @param extra the copy was added for a shard that refused writes, and is the first to go when the absent copies return
+ * @param extra the copy substitutes for an absent one or has been moved, and is the first to go when the absent copies return
  */
 public record AssignedCopy(
         long copyId,

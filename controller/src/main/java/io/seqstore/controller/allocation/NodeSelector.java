@@ -75,12 +75,11 @@ public final class NodeSelector {
         return shard.findAssignedCopy(node.name()) == null ? null : "the node already has a copy of the shard";
     }
 
-    /** Returns the reachable nodes that hold a copy of {@code shard}, without {@code excludedNode}. */
+    /** Returns the nodes that hold a copy of {@code shard}, without {@code excludedNode}. */
     static List<NodePlacement> listPeers(PlacementIndex index, ShardMetadata shard, @Nullable String excludedNode) {
         return shard.assignedCopies().stream()
                 .filter(copy -> !copy.nodeName().equals(excludedNode))
                 .map(copy -> index.getPlacement(copy.nodeName()))
-                .filter(placement -> placement.node.isReachable())
                 .toList();
     }
 
@@ -88,8 +87,12 @@ public final class NodeSelector {
     static double computeConflictCost(NodeMetadata node, List<NodePlacement> peers) {
         double cost = 0;
         for (NodePlacement peer : peers) {
-            cost += node.rack().equals(peer.node.rack()) ? RACK_CONFLICT_COST : 0;
-            cost += node.descriptor().hostId().equals(peer.node.descriptor().hostId()) ? HOST_CONFLICT_COST : 0;
+            // An absent copy may return, but its rack is still better than that of a running one.
+            double weight = peer.node.isReachable() ? 1 : 0.1;
+            cost += node.rack().equals(peer.node.rack()) ? weight * RACK_CONFLICT_COST : 0;
+            cost += node.descriptor().hostId().equals(peer.node.descriptor().hostId())
+                    ? weight * HOST_CONFLICT_COST
+                    : 0;
         }
         return cost;
     }

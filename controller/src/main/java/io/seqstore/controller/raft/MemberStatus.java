@@ -30,6 +30,11 @@ public record MemberStatus(
                 && statuses.stream().filter(MemberStatus::isReplaced).count() > statuses.size() / 2;
     }
 
+    /** Returns whether this member acknowledges entries. One that was just added has them before its directory is current. */
+    public boolean followsLeader(MemberStatus leaderStatus) {
+        return isCurrent() || (gateId != 0 && lastEntry.compareTo(leaderStatus.lastEntry) >= 0);
+    }
+
     boolean isCurrent() {
         return directoryState == DirectoryState.CURRENT;
     }

@@ -77,6 +77,11 @@ final class VotingGate {
                         && hasEnoughReports(ownStatus, reference.committedVoters())
                         && hasEnoughReports(ownStatus, reference.latestVoters()))) {
             open = true;
+            if (selectOthers(reference.latestVoters().stream()).size()
+                    == reference.latestVoters().size()) {
+                // A non-voter gets no Raft message, and only a term shows the leader that it can be added.
+                minimumTerm = Math.max(minimumTerm, 1);
+            }
             minimumEntry =
                     findReports(Stream.concat(reference.committedVoters().stream(), reference.latestVoters().stream()))
                             .stream()

@@ -17,6 +17,7 @@ import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.protocol.NodeUsage;
+import io.seqstore.controller.raft.MemberStatus;
 import io.seqstore.controller.raft.Raft;
 import io.seqstore.controller.recovery.MetadataRecovery;
 import io.seqstore.controller.state.AppliedState;
@@ -31,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -232,23 +234,38 @@ public final class ControllerCore {
         requireLeadership();
         String addedAddress = payload.readOptionalString();
         String removedName = payload.readOptionalString();
+        return raft.fetchStatuses()
+                .thenComposeAsync(statuses -> changeVoters(addedAddress, removedName, statuses), loop);
+    }
+
+    private CompletableFuture<WireWriter> changeVoters(
+            @Nullable String addedAddress, @Nullable String removedName, Map<String, MemberStatus> statuses) {
+        requireLeadership();
+        MemberStatus ownStatus = statuses.get(nodeName);
+        if (ownStatus == null) {
+            throw Raft.createUnavailableError(nodeName, "its Raft status is unknown");
+        }
+        List<String> inactiveVoters = ownStatus.latestVoters().stream()
+                .map(NodeAddress::name)
+                .filter(name ->
+                        !statuses.containsKey(name) || !statuses.get(name).followsLeader(ownStatus))
+                .toList();
         Map<String, NodeAddress> voters = new TreeMap<>();
         Stream.concat(raft.getVoters().stream(), Stream.ofNullable(addedAddress).map(NodeAddress::parse))
                 .filter(voter -> !voter.name().equals(removedName))
                 .forEach(voter -> voters.put(voter.name(), voter));
-        var membership = new ControllerMembership(nodeName, List.copyOf(voters.values()));
+        var membership = new ControllerMembership(nodeName, List.copyOf(voters.values()), inactiveVoters);
         if (addedAddress == null && removedName == null) {
             return CompletableFuture.completedFuture(membership.encode());
         } else if (voterChangeTerm == leaderTerm && !voterChange.isDone()) {
             // Each change names all voters, so it would undo a concurrent one.
             throw Raft.createUnavailableError(nodeName, "it is changing the voters");
         }
-        long liveCount = state.metadata().getNodes().stream()
-                .filter(node -> node.isLive() && voters.containsKey(node.name()))
-                .count();
-        if (liveCount <= voters.size() / 2) {
+        int liveCount = membership.listActiveVoters(state.metadata()).size();
+        // A repeated request finds its change in the log, and must not report a refusal.
+        if (liveCount <= voters.size() / 2 && !membership.voters().equals(raft.getVoters())) {
             throw StoreException.ofIllegalArgument("only " + liveCount + " of the resulting controllers "
-                    + voters.keySet() + " are live, which is not a majority");
+                    + voters.keySet() + " are live and voting, which is not a majority");
         }
         // Also without a difference, since the voters may be those of an uncommitted change.
         voterChange = raft.setVoters(membership.voters());

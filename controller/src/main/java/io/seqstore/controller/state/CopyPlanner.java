@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 
 /**
  * Assigns and retires the copies of a shard. A copy is retired only when enough other copies are started, and an
- * absent one not before {@code delayed_timeout}.
+ * absent one not before its retention period has ended.
  */
 final class CopyPlanner {
     /** The wait for an absent node while the shard refuses writes. */
@@ -57,7 +57,8 @@ final class CopyPlanner {
             List<AssignedCopy> sources =
                     filterCopies(shard, copy -> copy.copyId() == target.replacedCopyId() && isStarted(shard, copy));
             if (!sources.isEmpty() && isStarted(shard, target)) {
-                updated = updated.withAssignedCopy(sources.getFirst().withRetiring(true));
+                updated = updated.withAssignedCopy(
+                        sources.getFirst().withRetiring(true).withExtra(true));
             }
             if (sources.isEmpty()
                     || isStarted(shard, target)
@@ -82,7 +83,7 @@ final class CopyPlanner {
             boolean surplus = retained.size() == copyCount
                     && copy.replacedCopyId() == 0
                     && !retained.contains(copy)
-                    && !isAwaited(shard, copy, settings.getDelayedTimeoutMillis(), pending, nowMillis);
+                    && !isAwaited(shard, copy, settings, pending, nowMillis);
             if (surplus && shard.findCandidate(copy.nodeName()) == null) {
                 updated = unassignCopy(updated, copy.nodeName());
             } else if (surplus != copy.retiring()) {
@@ -94,12 +95,16 @@ final class CopyPlanner {
 
     /** Returns whether a copy that has been in sync may still return, and so keeps its files and the retention floor. */
     private boolean isAwaited(
-            ShardMetadata shard, AssignedCopy copy, long delayMillis, PendingShard pending, long nowMillis) {
-        return !isStarted(shard, copy)
-                && !copy.retiring()
-                && !copy.extra()
-                && !copy.mayBeEmpty()
-                && isWithinDelay(copy, delayMillis, pending, nowMillis);
+            ShardMetadata shard, AssignedCopy copy, IndexSettings settings, PendingShard pending, long nowMillis) {
+        NodeMetadata node = getNode(copy);
+        if (isStarted(shard, copy) || copy.retiring() || copy.extra() || copy.mayBeEmpty() || node.draining()) {
+            return false;
+        } else if (node.isReachable() && !isReachable(shard, copy)) {
+            return isWithinDelay(copy, settings.getDelayedTimeoutMillis(), pending, nowMillis);
+        }
+        // The node's return starts the period again, so the catch-up does not count against it.
+        long periodMillis = Math.max(settings.getDelayedTimeoutMillis(), settings.getRetentionPeriodMillis());
+        return !pending.hasReached(node.stateSinceMillis() + periodMillis, nowMillis);
     }
 
     private AssignedCopy selectSurplusCopy(ShardMetadata shard, List<AssignedCopy> copies) {
@@ -140,8 +145,9 @@ final class CopyPlanner {
                 break;
             }
             updated = assignCopy(updated, nodeName, 0);
-            updated =
-                    updated.withAssignedCopy(updated.assignedCopies().getLast().withExtra(addedCount >= missingCount));
+            updated = updated.withAssignedCopy(updated.assignedCopies()
+                    .getLast()
+                    .withExtra(addedCount >= missingCount || copies.size() + addedCount >= settings.getCopyCount()));
         }
         return updated;
     }

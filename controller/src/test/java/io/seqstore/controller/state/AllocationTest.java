@@ -188,6 +188,18 @@ class AllocationTest {
     }
 
     @Test
+    void replacementAvoidsTheRackOfARestartingCopy() {
+        ModelCluster cluster = createSmallCluster();
+        cluster.setNodeState(NodeState.ABSENT, List.of("n0", "n1"));
+        cluster.settleShards();
+        cluster.applyCommand(new Command.RemoveNode("n0"));
+        cluster.restartNode("n1", "disk", 0);
+        cluster.settleShards();
+
+        assertGreenOnDistinctRacks(cluster);
+    }
+
+    @Test
     void fillsAddedNodes() {
         ModelCluster cluster = createSmallCluster();
         IntStream.range(0, 4)

@@ -11,9 +11,11 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -223,6 +225,44 @@ class ControllerStateMachineTest {
         cluster.setNodeState(NodeState.ABSENT, List.of(replicas.getLast()));
         cluster.settleShards();
         assertThat(explainCopy(replicas.getLast())).startsWith("out of sync since");
+    }
+
+    @Test
+    void absentCopyKeepsItsAssignmentForTheRetentionPeriod() {
+        long copyId = getShard().findAssignedCopy(primary).copyId();
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.settleShards();
+        cluster.advanceTime(Duration.ofHours(11).toMillis());
+        cluster.settleShards();
+        assertThat(getShard().inSyncCopies()).hasSize(3);
+        assertThat(getAssignedNodes()).contains(primary);
+
+        cluster.restartNode(primary, "disk", 0);
+        cluster.advanceTime(Duration.ofHours(2).toMillis());
+        cluster.settleShards();
+        assertThat(getAssignedNodes()).isEqualTo(holders);
+        assertThat(getShard().findInSyncCopy(primary).copyId()).isEqualTo(copyId);
+
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.advanceTime(Duration.ofHours(12).toMillis());
+        cluster.settleShards();
+        assertThat(getAssignedNodes()).hasSize(3).doesNotContain(primary);
+    }
+
+    @Test
+    void moveDuringARestartDropsTheCopyThatItNames() {
+        String target = IntStream.range(0, 6)
+                .mapToObj(number -> "n" + number)
+                .filter(name -> !holders.contains(name))
+                .findFirst()
+                .orElseThrow();
+        cluster.setNodeState(NodeState.ABSENT, List.of(replicas.getFirst()));
+        cluster.applyCommand(new Command.MoveCopy(getShard().shardId(), primary, target));
+        cluster.settleShards();
+        cluster.restartNode(replicas.getFirst(), "disk", 0);
+        cluster.settleShards();
+
+        assertThat(getAssignedNodes()).containsExactlyInAnyOrder(replicas.getFirst(), replicas.getLast(), target);
     }
 
     @Test

@@ -51,8 +51,8 @@ public final class AllocationEndpoints {
                 .acceptParameters("nodes", "rack")
                 .handleAsync(request -> controller
                         .changeVoters(null, null)
-                        .thenCompose(membership -> endpoints.renderLatest(
-                                metadata -> renderStopSafety(metadata, membership.voters(), request))));
+                        .thenCompose(membership ->
+                                endpoints.renderLatest(metadata -> renderStopSafety(metadata, membership, request))));
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/drain/{node}")
                 .handleAsync(request -> endpoints.renderLatest(metadata -> renderDrainStatus(metadata, request)));
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,DELETE", "/_cluster/drain/{node}")
@@ -132,12 +132,12 @@ public final class AllocationEndpoints {
     private RestResponse renderMembership(ControllerMembership membership) {
         ObjectNode body = Json.MAPPER.createObjectNode().put("leader", membership.leaderName());
         ArrayNode voters = body.putArray("controllers");
+        List<String> activeVoters = membership.listActiveVoters(controller.getMetadata());
         for (NodeAddress voter : membership.voters()) {
-            NodeMetadata node = controller.getMetadata().findNode(voter.name());
             voters.addObject()
                     .put("name", voter.name())
                     .put("transport_address", voter.endpoint().toString())
-                    .put("live", node != null && node.isLive());
+                    .put("live", activeVoters.contains(voter.name()));
         }
         return RestResponse.ofJson(body);
     }
@@ -161,7 +161,7 @@ public final class AllocationEndpoints {
     }
 
     private static ObjectNode renderStopSafety(
-            ClusterMetadata metadata, List<NodeAddress> voters, RestRequest request) {
+            ClusterMetadata metadata, ControllerMembership membership, RestRequest request) {
         Set<String> nodeNames = new TreeSet<>();
         String rack = request.getParameter("rack");
         metadata.getNodes().stream()
@@ -176,9 +176,9 @@ public final class AllocationEndpoints {
             throw StoreException.ofIllegalArgument("one of the parameters [nodes] and [rack] is required");
         }
         List<ShardMetadata> blockingShards = AllocationExplainer.findShardsBlockingStop(metadata, nodeNames);
-        long remainingVoterCount = voters.stream()
-                .map(voter -> metadata.findNode(voter.name()))
-                .filter(node -> node != null && node.isLive() && !nodeNames.contains(node.name()))
+        List<NodeAddress> voters = membership.voters();
+        long remainingVoterCount = membership.listActiveVoters(metadata).stream()
+                .filter(name -> !nodeNames.contains(name))
                 .count();
         boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
         ObjectNode body = Json.MAPPER.createObjectNode().put("safe", keepsQuorum && blockingShards.isEmpty());

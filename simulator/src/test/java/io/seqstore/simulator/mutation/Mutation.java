@@ -96,7 +96,7 @@ enum Mutation {
 
     UNASSIGN_ABSENT_COPY_EARLY(
             "state/CopyPlanner",
-            "&& !isAwaited(shard, copy, settings.getDelayedTimeoutMillis(), pending, nowMillis)",
+            "&& !isAwaited(shard, copy, settings, pending, nowMillis)",
             "",
             "AbsentCopyScenarioTest#absentCopiesKeepTheirAssignmentsAndTheExtraCopyIsDropped"),
     KEEP_EXTRA_COPY(

@@ -11,11 +11,12 @@ import org.junit.jupiter.api.Test;
 /** One shard with three copies, and a spare node. */
 class AbsentCopyScenarioTest extends Scenario {
     private static final long DELAYED_TIMEOUT_MILLIS = 60_000;
+    private static final long RETENTION_MILLIS = 120_000;
 
     @Override
     ClusterSpec getSpec() {
         return new ClusterSpec(
-                4, 1, 2, 2, ClusterSpec.UNLIMITED_MILLIS, DELAYED_TIMEOUT_MILLIS, 60_000, ClusterSpec.DEFAULT.limits());
+                4, 1, 2, 2, RETENTION_MILLIS, DELAYED_TIMEOUT_MILLIS, 60_000, ClusterSpec.DEFAULT.limits());
     }
 
     @Test
@@ -41,11 +42,13 @@ class AbsentCopyScenarioTest extends Scenario {
     }
 
     @Test
-    void extraCopyReplacesACopyThatStaysAbsentForTheTimeout() {
+    void extraCopyReplacesACopyThatStaysAbsentForTheRetentionPeriod() {
         List<SimulatedNode> replicas = replaceBothReplicas();
         replicas.getFirst().startProcess();
 
         scheduler.runFor(DELAYED_TIMEOUT_MILLIS);
+        assertThat(getShard().findAssignedCopy(replicas.getLast().getName())).isNotNull();
+        scheduler.runFor(RETENTION_MILLIS - DELAYED_TIMEOUT_MILLIS);
 
         cluster.runUntilConverged();
         assertThat(getShard().findAssignedCopy(replicas.getLast().getName())).isNull();

@@ -18,8 +18,13 @@ final class CopyFilePolicy {
 
     private CopyFilePolicy() {}
 
-    /** Returns whether files that have not belonged to an assigned copy for {@code detachedMillis} may be deleted. */
-    static boolean mayDeleteFiles(ClusterMetadata metadata, ShardId shardId, String nodeName, long detachedMillis) {
+    /**
+     * Returns whether files that have not belonged to an assigned copy for {@code detachedMillis} may be deleted.
+     *
+     * @param historyId of the files, or 0 if it is unknown
+     */
+    static boolean mayDeleteFiles(
+            ClusterMetadata metadata, ShardId shardId, String nodeName, long historyId, long detachedMillis) {
         ShardMetadata shard = metadata.findShard(shardId);
         if (shard == null) {
             return DeletedIndices.containsIndex(metadata, shardId.indexId())
@@ -40,7 +45,9 @@ final class CopyFilePolicy {
                 && shard.findAssignedCopy(nodeName) != null
                 && !metadata.isCopyStarted(shard, nodeName);
         boolean green = startedCount + (awaitsSpace ? 1 : 0) >= settings.getCopyCount();
-        return detachedMillis >= settings.getRetentionPeriodMillis() || (needsSpace && green);
+        // Files of a history that a forced promotion replaced can be the only copy of acknowledged writes.
+        boolean redundant = Math.max(1, historyId) == shard.historyId();
+        return detachedMillis >= settings.getRetentionPeriodMillis() || (redundant && (needsSpace && green));
     }
 
     /**

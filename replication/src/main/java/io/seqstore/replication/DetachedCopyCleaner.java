@@ -35,7 +35,11 @@ final class DetachedCopyCleaner {
         for (DetachedCopy copy : copies) {
             long ageMillis = host.getNowMillis() - firstSeenMillis.computeIfAbsent(copy, _ -> host.getNowMillis());
             if (CopyFilePolicy.mayDeleteFiles(
-                            host.getMetadata(), copy.shardId(), host.getConfig().nodeName(), ageMillis)
+                            host.getMetadata(),
+                            copy.shardId(),
+                            host.getConfig().nodeName(),
+                            copy.historyId(),
+                            ageMillis)
                     && pendingDeletions.add(copy)) {
                 host.getPorts()
                         .executor()

@@ -62,7 +62,7 @@ final class LocalShard implements CopyExecutor {
     private record Failed(OpenCopy copy, String reason, boolean corrupt) implements State {}
 
     /** The files are to be detached or deleted once no background task uses them. */
-    private record Obsolete() implements State {}
+    private record Obsolete(long historyId) implements State {}
 
     private record Deleted() implements State {}
 
@@ -176,6 +176,11 @@ final class LocalShard implements CopyExecutor {
                 && isForcedPrimary(failed.copy().getContext().getLog())) {
             discardFiles("the copy is corrupt");
         }
+        if (state instanceof Open open
+                && open.copy().isReceivingFiles()
+                && host.isAtFloodStage(host.getConfig().nodeName())) {
+            discardFiles("the disk has no space for both these files and their replacement");
+        }
         if (state instanceof Open open) {
             runGuarded(open.copy()::flush);
         } else if (backgroundTaskCount == 0 && host.getNowMillis() >= nextFileOperationMillis) {
@@ -278,7 +283,7 @@ final class LocalShard implements CopyExecutor {
         if (state instanceof Open open) {
             open.copy().close(reason);
         }
-        state = new Obsolete();
+        state = new Obsolete(status == null ? 0 : status.historyId());
         if (status != null) {
             highestTerm = status.term();
         }
@@ -306,7 +311,11 @@ final class LocalShard implements CopyExecutor {
     private Callable<State> createReleaseOperation() {
         CopyStorage storage = host.getPorts().storage();
         boolean mayDelete = CopyFilePolicy.mayDeleteFiles(
-                host.getMetadata(), shardId, host.getConfig().nodeName(), 0);
+                host.getMetadata(),
+                shardId,
+                host.getConfig().nodeName(),
+                state instanceof Obsolete(long historyId) ? historyId : 0,
+                0);
         return () -> {
             if (mayDelete) {
                 storage.deleteCopy(shardId);

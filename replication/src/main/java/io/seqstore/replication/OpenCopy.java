@@ -54,6 +54,13 @@ final class OpenCopy {
         return role instanceof ReplicaRole replica && replica.isInstalling();
     }
 
+    /** Returns whether a file copy has begun to replace the files, which no promotion can then need. */
+    boolean isReceivingFiles() {
+        return role instanceof ReplicaRole replica
+                && replica.isReceivingFiles()
+                && context.getShard().findCandidate(context.getNodeName()) == null;
+    }
+
     /** Returns the highest session id that this copy joined in the log's term, also in an earlier role, or 0. */
     long getSessionId() {
         return Math.max(

@@ -6,6 +6,7 @@ import io.seqstore.replication.copy.CopyContext;
 final class TombstoneExpiry {
     private final CopyContext copy;
     private long sampledCheckpoint;
+    private long sampledHistoryId;
     private long sampleMillis;
 
     TombstoneExpiry(CopyContext copy) {
@@ -14,7 +15,12 @@ final class TombstoneExpiry {
     }
 
     void expireIfDue() {
-        if (copy.getNowMillis() - sampleMillis >= copy.getIndex().settings().getGcDeletesMillis()) {
+        if (copy.getLog().getHistoryId() != sampledHistoryId) {
+            // A new history can use the same sequence numbers again.
+            copy.getLog().getStore().expireTombstones(-1);
+            sampleCheckpoint();
+        } else if (copy.getNowMillis() - sampleMillis
+                >= copy.getIndex().settings().getGcDeletesMillis()) {
             copy.getLog().getStore().expireTombstones(sampledCheckpoint);
             sampleCheckpoint();
         }
@@ -22,6 +28,7 @@ final class TombstoneExpiry {
 
     private void sampleCheckpoint() {
         sampledCheckpoint = copy.getLog().getGlobalCheckpoint();
+        sampledHistoryId = copy.getLog().getHistoryId();
         sampleMillis = copy.getNowMillis();
     }
 }

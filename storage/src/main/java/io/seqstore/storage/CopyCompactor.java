@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.storage.history.Compaction;
+import io.seqstore.storage.history.CompactionPlan;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdRun;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Decides when to merge a copy's id runs or compact it, and does so while appends and flushes continue. */
 final class CopyCompactor {
     private static final long RECENT_COMPACTION_MILLIS = 60_000;
+
+    /** A plan reads the metadata of every segment, so the interval between plans grows with their number. */
+    private static final long PLAN_INTERVAL_MILLIS_PER_SEGMENT = 15_000;
 
     private final CopyDirectory directory;
     private final StorageContext context;
@@ -40,6 +44,11 @@ final class CopyCompactor {
     // Guarded by rewriteLock.
     private long scannedSeqNo = -1;
     private long droppableCount;
+    private long planMillis;
+    private long plannedLimitSeqNo = -1;
+    private long plannedLastSeqNo = -1;
+    private boolean lacksSpace;
+    private long requiredFreeBytes;
     private long lastCompactionMillis = -RECENT_COMPACTION_MILLIS;
 
     CopyCompactor(
@@ -104,10 +113,12 @@ final class CopyCompactor {
     }
 
     void compact(long nowMillis) throws IOException {
-        if (history.getObsoleteOperationCount() > 0 && !hasSpaceForCompaction()) {
-            throw new IOException("the disk lacks the free space to compact " + directory.path());
-        }
-        runExclusively(() -> guard.runMutation(() -> runCompaction(nowMillis)));
+        runExclusively(() -> {
+            guard.runMutation(() -> runCompaction(nowMillis));
+            if (lacksSpace) {
+                throw new IOException("the disk lacks the free space to compact " + directory.path());
+            }
+        });
     }
 
     void mergeRunsIfDue() {
@@ -125,7 +136,7 @@ final class CopyCompactor {
     }
 
     /**
-     * Compacts once a third of the operations can be dropped, so that each dropped operation costs at most two rewrites.
+     * Compacts once a third of the operations or bytes can be dropped, so that each costs at most two rewrites.
      * Soon after another compaction it waits for two thirds, which cost half a rewrite each.
      */
     void compactIfDue(long nowMillis) {
@@ -133,35 +144,79 @@ final class CopyCompactor {
             FileSet files = history.getFiles();
             boolean small = files.getSizeBytes() < context.config.segmentBytes() / 4;
             boolean recentlyCompacted = Math.abs(nowMillis - lastCompactionMillis) < RECENT_COMPACTION_MILLIS;
+            int thirdCount = recentlyCompacted ? 2 : 1;
             long threshold = Math.max(
                     small ? context.config.minCompactionOperationCount() : 1,
-                    files.getOperationCount() * (recentlyCompacted ? 2 : 1) / 3);
-            if (files.segments().isEmpty() || history.getObsoleteOperationCount() < threshold) {
+                    files.getOperationCount() * thirdCount / 3);
+            long planAgeMillis = Math.abs(nowMillis - planMillis);
+            if (files.segments().isEmpty()
+                    || history.getObsoleteOperationCount() == 0
+                    || (lacksSpace && planAgeMillis < RECENT_COMPACTION_MILLIS && !hasRequiredSpace())) {
                 return;
             }
             long limitSeqNo = Math.min(
                     getLimitSeqNo(), files.segments().getLast().getInfo().lastSeqNo());
-            scannedSeqNo = Math.max(scannedSeqNo, files.compactedSeqNo());
-            if (limitSeqNo > scannedSeqNo) {
-                Compaction.findDroppable(files, scannedSeqNo + 1, limitSeqNo, seqNo -> droppableCount++);
-                scannedSeqNo = limitSeqNo;
-            }
-            if (droppableCount >= threshold && limitSeqNo == scannedSeqNo && hasSpaceForCompaction()) {
+            boolean planDue = !small
+                    && planAgeMillis
+                            >= PLAN_INTERVAL_MILLIS_PER_SEGMENT
+                                    * files.segments().size();
+            if (canDropOperations(files, limitSeqNo, threshold)
+                    || (planDue
+                            && canReleaseBytes(files, limitSeqNo, files.getSizeBytes() * thirdCount / 3, nowMillis))) {
                 runCompaction(nowMillis);
             }
         });
     }
 
-    /** The output can be nearly as large as the input, and a full disk would fail the log of every copy. */
-    private boolean hasSpaceForCompaction() throws IOException {
-        return directory.disk().getUsableBytes(directory.path()) >= history.getSizeBytes() + context.config.walBytes();
+    private boolean canDropOperations(FileSet files, long limitSeqNo, long minCount) throws IOException {
+        if (history.getObsoleteOperationCount() < minCount) {
+            return false;
+        }
+        scannedSeqNo = Math.max(scannedSeqNo, files.compactedSeqNo());
+        if (limitSeqNo > scannedSeqNo) {
+            Compaction.findDroppable(files, scannedSeqNo + 1, limitSeqNo, seqNo -> droppableCount++);
+            scannedSeqNo = limitSeqNo;
+        }
+        return droppableCount >= minCount && limitSeqNo == scannedSeqNo;
+    }
+
+    private boolean canReleaseBytes(FileSet files, long limitSeqNo, long minBytes, long nowMillis) throws IOException {
+        long lastSeqNo = files.segments().getLast().getInfo().lastSeqNo();
+        if (!lacksSpace && limitSeqNo == plannedLimitSeqNo && lastSeqNo == plannedLastSeqNo) {
+            return false;
+        }
+        planMillis = nowMillis;
+        plannedLimitSeqNo = limitSeqNo;
+        plannedLastSeqNo = lastSeqNo;
+
+        return createPlan(files, limitSeqNo).getReleasedBytes() >= minBytes;
+    }
+
+    private CompactionPlan createPlan(FileSet files, long limitSeqNo) throws IOException {
+        return new CompactionPlan(files, limitSeqNo, context.config.segmentBytes(), this::checkNotCancelled);
+    }
+
+    /** Records and returns whether {@code outputBytes} fit. A full disk would fail the log of every copy. */
+    private boolean checkFreeSpace(long outputBytes) throws IOException {
+        requiredFreeBytes = outputBytes + context.config.walBytes();
+        lacksSpace = !hasRequiredSpace();
+        return !lacksSpace;
+    }
+
+    private boolean hasRequiredSpace() throws IOException {
+        return directory.disk().getUsableBytes(directory.path()) >= requiredFreeBytes;
     }
 
     private void runCompaction(long nowMillis) throws IOException {
         resetScan();
+        planMillis = nowMillis;
+        lacksSpace = false;
         if (history.getObsoleteOperationCount() == 0
                 || getLimitSeqNo() <= history.getFiles().compactedSeqNo()) {
             writer.flush();
+            return;
+        }
+        if (!checkFreeSpace(history.getHeapBytes())) {
             return;
         }
         Manifest input = writer.flushAndSeal();
@@ -169,8 +224,13 @@ final class CopyCompactor {
         synchronized (leases) {
             limitSeqNo = Math.min(getLimitSeqNo(), input.state().globalCheckpoint());
         }
+        CompactionPlan plan = createPlan(input.files(), limitSeqNo);
+        if (!checkFreeSpace(plan.getOutputBytes())) {
+
+            return;
+        }
         Compaction compaction =
-                new Compaction(input.files(), limitSeqNo, expiredTombstoneSeqNo, this::checkNotCancelled);
+                new Compaction(input.files(), plan, limitSeqNo, expiredTombstoneSeqNo, this::checkNotCancelled);
         if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis)) {
             return;
         }
@@ -221,6 +281,7 @@ final class CopyCompactor {
     private void resetScan() {
         scannedSeqNo = -1;
         droppableCount = 0;
+        plannedLastSeqNo = -1;
     }
 
     private void checkNotCancelled() {

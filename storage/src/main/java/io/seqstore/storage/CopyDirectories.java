@@ -47,6 +47,17 @@ final class CopyDirectories {
         directory.disk().writeAtomically(directory.path().resolve(CORRUPT_MARKER), (reason + "\n").getBytes(UTF_8));
     }
 
+    /** Returns the reason given to {@link #markCorrupt}, or an empty string. */
+    static String readCorruptionReason(CopyDirectory directory) throws IOException {
+        Path path = directory.path().resolve(CORRUPT_MARKER);
+        if (!directory.disk().exists(path)) {
+            return "";
+        }
+        try (DiskFile file = directory.disk().openForRead(path)) {
+            return new String(file.readBytes(0, Math.toIntExact(file.getSize())), UTF_8).strip();
+        }
+    }
+
     CopyDirectory resolveDirectory(ShardId shardId) {
         return new CopyDirectory(disk, openFiles, root.resolve(formatName(shardId)));
     }
@@ -130,6 +141,20 @@ final class CopyDirectories {
             LOGGER.error("{} is corrupt and must be rebuilt from another copy", directory.path(), e);
             markCorrupt(directory, e.toString());
             return null;
+        }
+    }
+
+    /** Frees the space of the batches that no manifest covers, which the replay of the log writes again. */
+    void truncateLastSegment(CopyDirectory directory, FileSet files) throws IOException {
+        if (files.segments().isEmpty()) {
+            return;
+        }
+        DataFile segment = files.segments().getLast();
+        for (DataFile.Part part : segment.getParts()) {
+            try (DiskFile file =
+                    disk.openForWrite(directory.resolveDataFile(segment.getFileNumber(), part.extension()))) {
+                file.truncate(part.length());
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.seqstore.storage;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.log.BatchTail;
 import io.seqstore.storage.io.CopyDirectory;
@@ -15,7 +16,10 @@ import io.seqstore.storage.wal.WalVisitor;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,7 @@ public final class CopySalvage {
     private final Consumer<String> damageListener;
     private final SourceReader sourceReader = new SourceReader();
     private final BatchTail unflushedBatches = new BatchTail();
+    private final Set<String> logDamageReasons = new HashSet<>();
     private long nextSeqNo;
 
     private CopySalvage(ShardId shardId, Consumer<StoredOperation> operationConsumer, Consumer<String> damageListener) {
@@ -56,8 +61,8 @@ public final class CopySalvage {
         RecordRange range = findLogRange(disk, copyPath);
         CopySalvage salvage = new CopySalvage(range.shardId(), operationConsumer, damageListener);
         salvage.nextSeqNo = fromSeqNo;
-        long flushedPosition =
-                salvage.readFlushedOperations(new CopyDirectory(disk, new OpenFileCache(disk), copyPath));
+        CopyDirectory directory = new CopyDirectory(disk, new OpenFileCache(disk), copyPath);
+        long flushedPosition = salvage.readFlushedOperations(directory);
         if (!range.isEmpty()) {
             salvage.readLog(
                     disk,
@@ -65,6 +70,7 @@ public final class CopySalvage {
                     Math.max(flushedPosition, range.startPosition()),
                     range.endPosition());
         }
+        salvage.reportTrimmedLogDamage(directory);
         salvage.unflushedBatches.getBatches().forEach(salvage::readBatch);
     }
 
@@ -117,16 +123,36 @@ public final class CopySalvage {
         WalVisitor visitor = new WalVisitor() {
             @Override
             public void onRecord(WalRecord record, long endPosition) {
-                if (endPosition > flushedPosition
-                        && endPosition <= lastPosition
-                        && record.shardId().equals(shardId)) {
+                if (isUnflushedRecord(record, endPosition)) {
                     LoggedState.replayOperations(record, unflushedBatches);
                 }
             }
 
             @Override
+            public void onDamagedRecord(WalRecord record, long endPosition, String reason) {
+                Batch batch = isUnflushedRecord(record, endPosition) && record.type() == LoggedState.BATCH_RECORD
+                        ? SegmentScanner.decodeBatch(
+                                Arrays.copyOfRange(record.buffer(), record.offset(), record.offset() + record.length()),
+                                0)
+                        : null;
+                if (batch == null) {
+                    onCorruption(record.shardId(), endPosition, reason);
+                } else {
+                    logDamageReasons.add(reason);
+                    addIntactOperations(batch);
+                }
+            }
+
+            private boolean isUnflushedRecord(WalRecord record, long endPosition) {
+                return endPosition > flushedPosition
+                        && endPosition <= lastPosition
+                        && record.shardId().equals(shardId);
+            }
+
+            @Override
             public void onCorruption(@Nullable ShardId damagedShardId, long endPosition, String reason) {
                 if (endPosition > flushedPosition && (damagedShardId == null || damagedShardId.equals(shardId))) {
+                    logDamageReasons.add(reason);
                     damageListener.accept(reason);
                 }
             }
@@ -143,10 +169,40 @@ public final class CopySalvage {
             try {
                 operationConsumer.accept(HistoryReader.extractOperation(batch, index, sourceReader));
             } catch (CorruptDataException e) {
-                damageListener.accept(
-                        "lost _id=" + batch.getId(index) + ", _seq_no=" + batch.getSeqNo(index) + ": " + e.getReason());
+                reportLostOperation(batch, index, e);
             }
             nextSeqNo = batch.getSeqNo(index) + 1;
+        }
+    }
+
+    /** Adds each as a batch of its own, so that a later void cuts no damaged block. */
+    private void addIntactOperations(Batch batch) {
+        for (int index = batch.findCeilingIndex(nextSeqNo); index < batch.getOperationCount(); index++) {
+            try {
+                BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
+                builder.copyOperation(batch, index, sourceReader);
+                unflushedBatches.addBatch(builder.build());
+            } catch (CorruptDataException e) {
+                reportLostOperation(batch, index, e);
+            }
+        }
+    }
+
+    private void reportLostOperation(Batch batch, int index, CorruptDataException cause) {
+        damageListener.accept(
+                "lost _id=" + batch.getId(index) + ", _seq_no=" + batch.getSeqNo(index) + ": " + cause.getReason());
+    }
+
+    /** A node trims its log past a missing part, after which only the copy's marker records the loss. */
+    private void reportTrimmedLogDamage(CopyDirectory directory) {
+        try {
+            String reason = CopyDirectories.readCorruptionReason(directory);
+            if ((reason.contains(".wal ") || reason.contains("write-ahead log") || reason.contains("wal/control"))
+                    && !logDamageReasons.contains(reason)) {
+                damageListener.accept("unflushed operations may be lost: " + reason);
+            }
+        } catch (IOException e) {
+            damageListener.accept("cannot read why the copy is corrupt: " + e);
         }
     }
 }

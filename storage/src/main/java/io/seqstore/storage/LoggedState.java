@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class LoggedState {
     static final long NO_POSITION = Long.MAX_VALUE;
 
-    private static final int BATCH_RECORD = 1;
+    static final int BATCH_RECORD = 1;
     private static final int VOID_RECORD = 2;
     private static final int STATE_RECORD = 3; // BaseRecord.TYPE is 4.
 

@@ -60,6 +60,9 @@ final class StorageRecovery implements WalVisitor {
             CopyDirectory directory = directories.resolveDirectory(shardId);
             Manifest manifest = directories.recoverDirectory(directory, context.wal.getFlushedPosition(shardId));
             if (manifest != null) {
+                if (directories.getUsableBytes() < 2 * context.config.walBytes()) {
+                    directories.truncateLastSegment(directory, manifest.files());
+                }
                 recovery.copies.put(shardId, new StoredCopy(shardId, directory, context, manifest));
                 recovery.manifestPositions.put(shardId, manifest.walPosition());
                 context.wal.recordFlush(shardId, manifest.walPosition());

@@ -11,6 +11,7 @@ import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -170,6 +171,30 @@ class CopySalvageTest {
             }
         }
         assertThat(lossCount).isPositive();
+    }
+
+    @Test
+    void flippedByteInALogRecordLosesOnlyItsBlock() throws IOException {
+        test.storage.context.wal.sealFile();
+        int earlierFileCount = test.findFiles(".wal").size();
+        test.writeDocuments(40_000, "first", "second", "third");
+        Path path = test.findFiles(".wal").stream().sorted().toList().get(earlierFileCount);
+        test.disk.corruptByte(path, 60_000);
+
+        assertThat(salvageOperations().size()).isEqualTo(expectedOperations.size() + 2);
+        assertThat(damageReports).singleElement().asString().startsWith("lost _id=second");
+    }
+
+    @Test
+    void missingLogFileIsReportedAfterTheLogIsTrimmed() throws IOException {
+        test.storage.context.wal.sealFile();
+        test.writeStableBatches(1);
+        test.disk.deleteRecursively(Collections.min(test.findFiles(".wal")));
+        test.restartProcess();
+        test.storage.flushAll();
+
+        salvageOperations();
+        assertThat(damageReports).singleElement().asString().contains(".wal is missing");
     }
 
     private void writeToOtherCopyAndRestart() throws IOException {

@@ -1,6 +1,11 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
@@ -30,6 +35,41 @@ final class TestStorage {
     void writeStableBatches(int batchCount) throws IOException {
         copy.expireTombstones(Long.MAX_VALUE);
         model.writeStableBatches(storage, copy, batchCount, random);
+    }
+
+    /** Writes one stable batch of incompressible sources, outside the model, and raises the retention floor to it. */
+    void writeDocuments(int sourceBytes, String... ids) throws IOException {
+        writeDocuments(new BatchBuilder(1, 1), sourceBytes, ids);
+    }
+
+    void writeDocuments(BatchBuilder builder, int sourceBytes, String... ids) throws IOException {
+        RequestId requestId = RequestId.generate(0, random, 0, 1);
+        long seqNo = copy.getState().maxSeqNo();
+        for (int itemIndex = 0; itemIndex < ids.length; itemIndex++) {
+            DocumentVersion previous = copy.findVersion(ids[itemIndex]);
+            builder.addOperation(
+                    new Operation(
+                            ++seqNo,
+                            OperationType.INDEX,
+                            ids[itemIndex],
+                            null,
+                            previous == null ? 1 : previous.version() + 1,
+                            previous == null ? -1 : previous.seqNo(),
+                            requestId,
+                            itemIndex),
+                    addRandomSource(builder, sourceBytes));
+        }
+        copy.appendBatch(builder.build());
+        storage.commitLog();
+        copy.advanceGlobalCheckpoint(seqNo);
+        copy.appendState(1, 1, copy.getState().historyId(), seqNo);
+        storage.commitLog();
+    }
+
+    int addRandomSource(BatchBuilder builder, int sourceBytes) {
+        byte[] source = new byte[sourceBytes];
+        random.nextBytes(source);
+        return builder.addSource(source, 0, sourceBytes);
     }
 
     void compactThroughCheckpoint() throws IOException {

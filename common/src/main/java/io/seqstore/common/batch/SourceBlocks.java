@@ -7,6 +7,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,20 @@ public final class SourceBlocks {
         int total = 0;
         for (Block block : blocks) {
             total = Math.addExact(total, block.storedLength);
+        }
+        return total;
+    }
+
+    /** Returns the stored bytes of the blocks that hold {@code sourceIndices}, less large sources that are not among them. */
+    public long estimateStoredBytes(BitSet sourceIndices) {
+        long total = 0;
+        for (int index = 0; index < blocks.size(); index++) {
+            int lastSourceIndex = firstSourceIndices[index + 1] - 1;
+            int storedLength = blocks.get(index).storedLength;
+            if (sourceIndices.previousSetBit(lastSourceIndex) >= firstSourceIndices[index]) {
+                // Only the last source takes a block beyond its target size.
+                total += sourceIndices.get(lastSourceIndex) ? storedLength : Math.min(storedLength, TARGET_BLOCK_BYTES);
+            }
         }
         return total;
     }

@@ -147,7 +147,14 @@ public final class AdminService implements AutoCloseable {
     private CompletableFuture<CopyCounts> maintainIndices(
             Collection<IndexMetadata> indices, CopyMaintenance.Action action) {
         int totalCopyCount = CopyCounts.countCopies(indices);
-        return maintenance.maintainCopies(groupShardsByNode(indices), totalCopyCount, action);
+        Map<String, List<ShardId>> shardsByNode = groupShardsByNode(indices);
+        if (action == CopyMaintenance.Action.FORCE_MERGE) {
+            // The log of a node that held a copy earlier can still have its sources.
+            peers.getMetadata().getNodes().stream()
+                    .filter(node -> node.isReachable() && node.descriptor().hasDataRole())
+                    .forEach(node -> shardsByNode.putIfAbsent(node.name(), List.of()));
+        }
+        return maintenance.maintainCopies(shardsByNode, totalCopyCount, action);
     }
 
     /** Omits absent nodes and deleted indices. */

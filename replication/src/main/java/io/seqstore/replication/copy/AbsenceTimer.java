@@ -17,6 +17,7 @@ public final class AbsenceTimer {
     }
 
     private final HostContext host;
+    private final Map<Absence, Long> persistedCheckpoints = new HashMap<>();
     private Map<Absence, Long> startMillis = new HashMap<>();
 
     AbsenceTimer(HostContext host, ShardMetadata shard) {
@@ -33,6 +34,18 @@ public final class AbsenceTimer {
         startMillis = new HashMap<>();
         for (AssignedCopy copy : shard.assignedCopies()) {
             startMillis.put(Absence.of(copy), previous.getOrDefault(Absence.of(copy), host.getNowMillis()));
+        }
+        persistedCheckpoints.keySet().retainAll(startMillis.keySet());
+    }
+
+    /**
+     * Starts the absence of a copy that is catching up again, unless it has persisted nothing since the last call. A node
+     * that keeps restarting without progress therefore retains no history beyond one more window.
+     */
+    public void recordCatchUp(AssignedCopy copy, long persistedCheckpoint) {
+        Long previous = persistedCheckpoints.put(Absence.of(copy), persistedCheckpoint);
+        if (previous == null || previous != persistedCheckpoint) {
+            startMillis.put(Absence.of(copy), host.getNowMillis());
         }
     }
 

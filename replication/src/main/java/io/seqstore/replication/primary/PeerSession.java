@@ -4,6 +4,7 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ResendTimer;
@@ -64,6 +65,7 @@ final class PeerSession implements HistoryStream.Target {
     private long sentRound;
     private long confirmedRound;
     private long quietSinceMillis;
+
     private long probeId;
 
     /** What had been sent when the unanswered probe was first sent, or null if there is no such probe. */
@@ -117,6 +119,18 @@ final class PeerSession implements HistoryStream.Target {
 
     boolean hasReported() {
         return reported;
+    }
+
+    /** Returns whether the copy is catching up. A replay without progress counts as an absence. */
+    boolean retainsHistory() {
+        AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
+        long stallMillis =
+                stream == null || assigned == null ? 0 : copy.getAbsenceTimer().getAbsenceMillis(assigned);
+        return reported
+                && stallMillis
+                        < Math.max(
+                                Timeouts.SESSION_MILLIS,
+                                copy.getIndex().settings().getRetentionPeriodMillis());
     }
 
     boolean isLive() {
@@ -375,6 +389,7 @@ final class PeerSession implements HistoryStream.Target {
         peer.retainedSeqNo = report.persistedGlobalCheckpoint();
         windowBytes = report.windowBytes();
         quietSinceMillis = copy.getNowMillis();
+        recordCatchUp();
     }
 
     private void onAcknowledgment(ToPrimary.Acknowledgment acknowledgment) {
@@ -390,6 +405,17 @@ final class PeerSession implements HistoryStream.Target {
         copy.getHost().getSlowDiskDetector().setSyncTimes(peer.identity.nodeName(), acknowledgment.syncTimes());
         if (durableSlots.getCheckpoint() > previousCheckpoint) {
             quietSinceMillis = copy.getNowMillis();
+        }
+        recordCatchUp();
+    }
+
+    private void recordCatchUp() {
+        AssignedCopy assigned = peer.isInSync() ? null : copy.getShard().findAssignedCopy(peer.identity.nodeName());
+        if (assigned != null) {
+            if (!retainsHistory()) {
+                compactableSeqNo = log.getGlobalCheckpoint();
+            }
+            copy.getAbsenceTimer().recordCatchUp(assigned, peer.retainedSeqNo);
         }
     }
 

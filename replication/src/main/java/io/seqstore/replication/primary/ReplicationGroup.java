@@ -137,7 +137,7 @@ final class ReplicationGroup {
         long floor = copy.getLog().getPersistedGlobalCheckpoint();
         for (Peer peer : peers) {
             if (peer.isCandidate(copy.getShard())
-                    || (peer.session != null && peer.session.hasReported())
+                    || (peer.session != null && peer.session.retainsHistory())
                     || isWithinRetention(peer)) {
                 floor = Math.min(floor, peer.retainedSeqNo);
             }

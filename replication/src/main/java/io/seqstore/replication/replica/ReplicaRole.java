@@ -67,6 +67,10 @@ public final class ReplicaRole implements Role {
         return session != null && session.snapshotReceiver != null && session.snapshotReceiver.isInstalling();
     }
 
+    public boolean isReceivingFiles() {
+        return session != null && session.snapshotReceiver != null && session.snapshotReceiver.isIncomplete();
+    }
+
     @Override
     public void onMessage(String senderNode, ShardMessage message) {
         switch (message.payload()) {

@@ -80,6 +80,10 @@ final class SnapshotReceiver {
         return stage == Stage.INSTALLING;
     }
 
+    boolean isIncomplete() {
+        return stage == Stage.RECEIVING || stage == Stage.ABORTED;
+    }
+
     boolean isFinished() {
         return stage == Stage.INSTALLED || stage == Stage.ABORTED;
     }

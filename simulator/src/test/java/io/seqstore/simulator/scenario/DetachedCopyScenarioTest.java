@@ -63,19 +63,19 @@ class DetachedCopyScenarioTest extends Scenario {
 
     @Test
     void newHistoryKeepsTheFilesThatItReplaces() {
-        indexDocument("a");
-        stopAndAwaitRemoval(replicaA);
-        indexDocument("b");
-        List.of(primary, replicaB).forEach(SimulatedNode::cutPower);
-        replicaA.startProcess();
-        waitUntilAbsent(primary, replicaB);
-        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
-        List.of(primary, replicaB).forEach(SimulatedNode::startProcess);
-
-        assertSeqNoOnAllCopies("b", -1);
+        forcePromoteStaleReplica();
         assertThat(replicaB.getProcess().listDetachedCopies())
                 .extracting(DetachedCopy::historyId)
                 .containsExactly(1L);
+    }
+
+    @Test
+    void diskThatNeedsSpaceKeepsAReplacedHistoryForTheRetentionWindow() {
+        forcePromoteStaleReplica();
+        replicaB.setDiskState(DiskState.ABOVE_LOW_WATERMARK);
+
+        assertDetachedCountAfter(RETENTION_MILLIS / 2, replicaB, 1);
+        assertDetachedCountAfter(RETENTION_MILLIS, replicaB, 0);
     }
 
     @Test
@@ -145,6 +145,19 @@ class DetachedCopyScenarioTest extends Scenario {
                 List.of(),
                 List.of()));
         node.getProcess().runOnHost(host -> host.applyMetadata(falseMetadata));
+    }
+
+    private void forcePromoteStaleReplica() {
+        indexDocument("a");
+        stopAndAwaitRemoval(replicaA);
+        indexDocument("b");
+        List.of(primary, replicaB).forEach(SimulatedNode::cutPower);
+        replicaA.startProcess();
+        waitUntilAbsent(primary, replicaB);
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
+        List.of(primary, replicaB).forEach(SimulatedNode::startProcess);
+
+        assertSeqNoOnAllCopies("b", -1);
     }
 
     private SimulatedNode unassignReplica() {

@@ -6,6 +6,8 @@ import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.controller.state.Command;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.RecoveryStatus;
 import io.seqstore.replication.port.ReplicationLimits;
@@ -187,6 +189,82 @@ class RetentionScenarioTest extends Scenario {
         scheduler.runFor(20_000);
 
         assertThat(getStatus(replicaA).primary()).isFalse();
+    }
+
+    @Test
+    void tombstoneOfANewHistoryDoesNotExpireByTheNumbersOfTheOldOne() {
+        overwriteWithoutReplicaA();
+        for (SimulatedNode successor : List.of(replicaB, primary)) {
+            promoteCopy(successor);
+            indexDocument("a");
+        }
+        scheduler.runFor(125_000);
+        primary.cutPower();
+        cutOffFromController(replicaB);
+        waitUntilAbsent(primary, replicaB);
+        replicaA.startProcess();
+        scheduler.runFor(1_000);
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
+        network.unblockAllLinks();
+        primary.startProcess();
+        cluster.runUntilConverged();
+
+        writeItems(new WriteItem(WriteAction.DELETE, "b", null, -1, 0, VersionType.EXTERNAL, 10));
+        compactAfter(2_000);
+        promoteCopy(replicaB);
+
+        WriteItem olderWrite = new WriteItem(WriteAction.INDEX, "b", null, -1, 0, VersionType.EXTERNAL, 6);
+        assertThat(writeItems(olderWrite).getOutcome(0)).isEqualTo(WriteOutcome.FAILED);
+    }
+
+    @Test
+    void copyWithABlockedDiskRetainsHistoryOnlyForTheWindow() {
+        replicaA.setSyncMillis(3_600_000);
+        long seqNo = indexDocument("a").getSeqNo(0);
+        scheduler.runFor(RETENTION_MILLIS / 2);
+        assertThat(getStatus(primary).retentionFloor()).isLessThan(seqNo);
+
+        scheduler.runFor(RETENTION_MILLIS);
+        assertThat(scheduler.runUntil(() -> getStatus(primary).retentionFloor() < seqNo, 20_000))
+                .isFalse();
+    }
+
+    @Test
+    void interruptedCatchUpStartsANewWindow() {
+        overwriteWithoutReplicaA();
+        scheduler.runFor(RETENTION_MILLIS * 2 / 3);
+        replicaA.setSyncMillis(200);
+        replicaA.startProcess();
+        cluster.runUntil(
+                "the replay begins",
+                () -> getStatus(replicaA) != null && getStatus(replicaA).localCheckpoint() > 0);
+        replicaA.killProcess();
+        compactAfter(RETENTION_MILLIS * 2 / 3);
+
+        replicaA.repairDisk();
+        replicaA.startProcess();
+        cluster.runUntilConverged();
+        assertThat(getStatus(replicaA).recovery().mode()).isEqualTo(RecoveryStatus.Mode.OPERATIONS);
+    }
+
+    @Test
+    void fileCopyThatReachesTheFloodStageReleasesTheStaleFiles() {
+        overwriteWithoutReplicaA();
+        compactAfter(2 * RETENTION_MILLIS);
+        network.holdMessages(envelope ->
+                envelope.message().payload() instanceof ToReplica.SnapshotChunk chunk && chunk.offset() > 0);
+        replicaA.startProcess();
+        scheduler.runFor(2_000);
+        assertThat(getStatus(replicaA).globalCheckpoint()).isZero();
+
+        replicaA.setDiskState(DiskState.AT_FLOOD_STAGE);
+        scheduler.runFor(2_000);
+        assertThat(getStatus(replicaA).globalCheckpoint()).isEqualTo(-1);
+        assertThat(replicaA.getProcess().listDetachedCopies()).isEmpty();
+
+        network.stopHolding();
+        replicaA.setDiskState(DiskState.NORMAL);
+        assertSeqNoOnAllCopies("a", MISSED_COUNT);
     }
 
     private void overwriteWithoutReplicaA() {

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -37,7 +36,8 @@ public final class Compaction {
     private final long limitSeqNo;
     private final long expiredTombstoneSeqNo;
     private final Runnable cancellationCheck;
-    private final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
+    private final Roaring64NavigableMap droppedSeqNos;
+    private final CompactionPlan plan;
     private final List<Segment> outputSegments = new ArrayList<>();
     private final List<DataFile> createdFiles = new ArrayList<>();
     private final List<DataFile> replacedFiles = new ArrayList<>();
@@ -48,7 +48,14 @@ public final class Compaction {
      * @param expiredTombstoneSeqNo later tombstones keep their id entries, which reject writes with older versions
      * @param cancellationCheck called often; it throws to abandon the work
      */
-    public Compaction(FileSet input, long limitSeqNo, long expiredTombstoneSeqNo, Runnable cancellationCheck) {
+    public Compaction(
+            FileSet input,
+            CompactionPlan plan,
+            long limitSeqNo,
+            long expiredTombstoneSeqNo,
+            Runnable cancellationCheck) {
+        this.plan = plan;
+        droppedSeqNos = plan.droppedSeqNos;
         this.input = input;
         this.limitSeqNo = limitSeqNo;
         this.expiredTombstoneSeqNo = expiredTombstoneSeqNo;
@@ -83,22 +90,18 @@ public final class Compaction {
 
     /** Writes and syncs the new files. Returns false, having written nothing, if no operation can be dropped. */
     public boolean writeFiles(CopyDirectory directory, int segmentBytes, long nowMillis) throws IOException {
-        findDroppable(input, input.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
         if (droppedSeqNos.isEmpty()) {
             return false;
         }
         List<Segment> group = new ArrayList<>();
-        long previousRank = 0;
         for (Segment segment : input.segments()) {
-            long rank = droppedSeqNos.rankLong(segment.getInfo().lastSeqNo());
-            if (rank > previousRank || segment.getInfo().dataBytes() < segmentBytes / 16) {
+            if (plan.rewritesSegment(segment)) {
                 group.add(segment);
             } else {
                 rewriteSegments(group, directory, segmentBytes);
                 group.clear();
                 outputSegments.add(segment);
             }
-            previousRank = rank;
         }
         rewriteSegments(group, directory, segmentBytes);
         FaultPoints.hit("compaction.segments_written");
@@ -141,8 +144,7 @@ public final class Compaction {
             input.withSegments(segments).visitBatches(0, Long.MAX_VALUE, (segment, location) -> {
                 cancellationCheck.run();
                 Batch batch = segment.readBatch(location);
-                if (IntStream.range(0, batch.getOperationCount())
-                        .anyMatch(index -> droppedSeqNos.contains(batch.getSeqNo(index)))) {
+                if (plan.changesBatch(batch)) {
                     appender.appendOperations(batch, seqNo -> !droppedSeqNos.contains(seqNo));
                 } else {
                     appender.appendBatch(batch);

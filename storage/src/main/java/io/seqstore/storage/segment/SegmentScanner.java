@@ -70,7 +70,8 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
         }
     }
 
-    private static @Nullable Batch decodeBatch(byte[] content, int offset) {
+    /** Returns null unless intact metadata starts at {@code offset}. The blocks are verified on use. */
+    public static @Nullable Batch decodeBatch(byte[] content, int offset) {
         if (!Batch.hasPlausiblePrefix(content, offset)) {
             return null;
         }

@@ -38,6 +38,11 @@ record RetainedFile(long startPosition, long endPosition, List<ShardId> shardIds
             }
 
             @Override
+            public void onDamagedRecord(WalRecord record, long position, String reason) throws IOException {
+                visitor.onDamagedRecord(record, position, reason);
+            }
+
+            @Override
             public void onCorruption(@Nullable ShardId shardId, long position, String reason) throws IOException {
                 for (ShardId affectedShardId : shardId == null ? shardIds : List.of(shardId)) {
                     visitor.onCorruption(affectedShardId, position, reason);

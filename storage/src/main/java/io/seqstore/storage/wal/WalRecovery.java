@@ -101,11 +101,13 @@ final class WalRecovery {
         for (ParsedRecord parsed : records) {
             if (parsed.valid) {
                 visitor.onRecord(requireNonNull(parsed.record), parsed.endPosition);
+                continue;
+            }
+            String reason = path + " has a checksum mismatch in the frame at position=" + framePosition;
+            if (parsed.record == null) {
+                visitor.onCorruption(null, parsed.endPosition, reason);
             } else {
-                visitor.onCorruption(
-                        parsed.record == null ? null : parsed.record.shardId(),
-                        parsed.endPosition,
-                        path + " has a checksum mismatch in the frame at position=" + framePosition);
+                visitor.onDamagedRecord(parsed.record, parsed.endPosition, reason);
             }
         }
         return endPosition;

@@ -63,6 +63,23 @@ class ErasureIT {
         }
     }
 
+    @Test
+    void forceMergeErasesTheLogOfANodeThatNoLongerHoldsACopy() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3)) {
+            JsonClient client = cluster.getClient();
+            client.put("/other", Map.of("settings", Map.of("number_of_replicas", 0)))
+                    .requireSuccess();
+            client.put("/logs/_doc/1", Map.of("message", SECRET)).requireSuccess();
+            client.delete("/logs").requireSuccess();
+            assertThat(findFilesWithSecret(cluster)).isNotEmpty();
+
+            waitUntil("no file holds the source", () -> {
+                client.post("/other/_forcemerge").requireSuccess();
+                return findFilesWithSecret(cluster).isEmpty();
+            });
+        }
+    }
+
     private static List<Path> findFilesWithSecret(TestCluster cluster) {
         return retryUntilSuccess(
                 "all files are read",

@@ -1,0 +1,11 @@
+# replication-5: Retained history blocks its own compaction
+
+**Found by** the independent test of replication. Writes stayed refused after the retention period was lowered.
+
+**Cause.** Compaction required free space for its whole input.
+
+**Fix.** Compaction needs free space only for what it keeps of the segments that it rewrites.
+
+**Cost and limits.** Each compaction reads the metadata of all segments. It still commits all output at once.
+
+**Test.** `DiskSpaceTest#compactionNeedsFreeSpaceOnlyForItsOutput`.

@@ -1,0 +1,81 @@
+package io.seqstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.batch.BatchBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class DiskSpaceTest {
+    private static final int LARGE_SOURCE_BYTES = 40_000;
+
+    private final TestStorage test = new TestStorage(1);
+
+    DiskSpaceTest() throws IOException {}
+
+    @Test
+    void compactionNeedsFreeSpaceOnlyForItsOutput() throws IOException {
+        overwriteLargeDocument();
+        test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 1);
+        assertThatThrownBy(test.copy::compact).hasMessageContaining("free space");
+
+        test.disk.setUsableBytes(2 * LARGE_SOURCE_BYTES);
+        test.storage.runMaintenance(0);
+        assertThat(countSegmentBytes()).isLessThan(2 * LARGE_SOURCE_BYTES);
+    }
+
+    @Test
+    void fewLargeSupersededVersionsStartACompaction() throws IOException {
+        for (int number = 0; number < 200; number++) {
+            test.writeDocuments(10, "small-" + number);
+        }
+        overwriteLargeDocument();
+
+        test.storage.runMaintenance(3_600_000);
+        assertThat(countSegmentBytes()).isLessThan(2 * LARGE_SOURCE_BYTES);
+    }
+
+    @Test
+    void startOnAFullDiskReleasesTheUncommittedEndOfASegment() throws IOException {
+        test.writeDocuments(10, "small");
+        test.copy.flush();
+        long committedBytes = countSegmentBytes();
+        test.writeDocuments(LARGE_SOURCE_BYTES, "large");
+        test.copy.writer.writeBatches();
+
+        test.disk.setUsableBytes(0);
+        test.restartProcess();
+        assertThat(countSegmentBytes()).isEqualTo(committedBytes);
+        assertThat(test.copy.getHistory().readOperation(1).source()).hasSize(LARGE_SOURCE_BYTES);
+    }
+
+    @Test
+    void compactionDropsTheSourceOfARejectedItem() throws IOException {
+        BatchBuilder builder = new BatchBuilder(1, 1);
+        test.addRandomSource(builder, LARGE_SOURCE_BYTES);
+        test.writeDocuments(builder, 10, "stored");
+        test.writeDocuments(10, "overwritten");
+        test.writeDocuments(10, "overwritten");
+
+        test.copy.compact();
+        assertThat(countSegmentBytes()).isLessThan(LARGE_SOURCE_BYTES);
+        assertThat(test.copy.getHistory().readOperation(0).source()).hasSize(10);
+    }
+
+    private void overwriteLargeDocument() throws IOException {
+        for (int version = 0; version < 20; version++) {
+            test.writeDocuments(LARGE_SOURCE_BYTES, "large");
+        }
+        test.copy.flush();
+    }
+
+    private long countSegmentBytes() throws IOException {
+        long byteCount = 0;
+        for (Path path : test.findFiles(".seg")) {
+            byteCount += test.disk.openForRead(path).getSize();
+        }
+        return byteCount;
+    }
+}

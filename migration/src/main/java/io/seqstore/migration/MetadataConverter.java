@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class MetadataConverter {
     /** Makes the nodes decide the dynamic field types of an index from the lists that its shards kept. */
-    private static final String UNDECIDED_FIELDS_JSON = "{\"upgrading\":true}";
+    private static final String UNDECIDED_FIELDS_PREFIX = "{\"upgrading\":true,\"releaseMappingCount\":";
 
     /** After a loss of metadata, the release skipped terms only at the next promotion. They are now skipped at once. */
     private static final long SKIPPED_TERM_COUNT = 10_000_000;
@@ -53,7 +53,10 @@ final class MetadataConverter {
                                                 convertKey(entry.key()), entry.version(), entry.json())),
                                 delta.changedIndices().stream()
                                         .map(index -> new MetadataEntry(
-                                                getFieldsKey(index.indexId()), 1, UNDECIDED_FIELDS_JSON)))
+                                                getFieldsKey(index.indexId()),
+                                                1,
+                                                UNDECIDED_FIELDS_PREFIX
+                                                        + index.mappings().size() + "}")))
                         .toList(),
                 Stream.concat(
                                 delta.deletedEntries().stream().map(MetadataConverter::convertKey),
@@ -83,14 +86,18 @@ final class MetadataConverter {
                 node.linksImpaired());
     }
 
+    /** Repeats the last mapping as a new version, which tells later operations from those of the release. */
     private static IndexMetadata convertIndex(io.seqstore.migration.v1.IndexMetadata index) {
         return new IndexMetadata(
                 index.indexId(),
                 index.name(),
                 index.creationTimeMillis(),
                 IndexSettings.ofStoredValues(index.settings().getValues()),
-                convertAll(
-                        index.mappings(), mapping -> new MappingVersion(mapping.mappingJson(), mapping.fieldLimit())));
+                Stream.concat(
+                                index.mappings().stream(),
+                                Stream.of(index.mappings().getLast()))
+                        .map(mapping -> new MappingVersion(mapping.mappingJson(), mapping.fieldLimit()))
+                        .toList());
     }
 
     /** The release recorded no evidence that a removed copy is complete, so none is eligible. */

@@ -54,6 +54,10 @@ class ControllerMigrationTest {
         RaftLog wholeLog = convertLog("node-3");
         ControllerState expected = applyLog(wholeLog);
         assertThat(expected.getMetadata().getIndices())
+                .allSatisfy(index -> assertThat(expected.getMetadata()
+                                .findEntry("index_fields", Long.toString(index.indexId()))
+                                .json())
+                        .contains("\"releaseMappingCount\":" + index.getMappingVersion() + "}"))
                 .map(IndexMetadata::name)
                 .containsExactly("fourth", "second", "third");
         assertThat(wholeLog.entries().stream()

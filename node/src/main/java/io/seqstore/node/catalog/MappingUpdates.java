@@ -16,7 +16,7 @@ public final class MappingUpdates {
      */
     public static Mapping applyUpdate(Mapping current, List<FieldMapping> dynamicFields, JsonNode update) {
         Mapping requested = current.merge(update);
-        List<FieldMapping> redefinedFields = dynamicFields.stream()
+        List<FieldMapping> redefinedFields = Mapping.omitScalarsAtObjects(dynamicFields).stream()
                 .filter(field -> requested.isDefined(field.name())
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
                         || needsDefinition(requested, field.name()))

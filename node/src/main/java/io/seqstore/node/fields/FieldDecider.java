@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,37 +103,45 @@ final class FieldDecider {
     }
 
     private long runRound(long indexId, List<FieldProposal> proposals) {
-        ClusterMetadata metadata = controller.getMetadata();
+        ClusterMetadata metadata = finishUpgrade(controller.getMetadata(), indexId);
         if (!needsDecision(metadata, indexId, proposals)) {
             return metadata.getVersion();
         }
+        // A shard may hold an earlier value that is unindexed or untyped. Within a shard, sequence order decides.
         IndexMetadata index = metadata.getIndex(indexId);
-        List<FieldProposal> recordedFields = List.of();
-        if (FieldCatalogs.isUpgrading(metadata, indexId)) {
-            recordedFields = scans.collectRecordedFields(metadata, index);
-        } else {
-            // A shard may hold an earlier value that is unindexed or untyped. Within a shard, sequence order decides.
-            proposals.addAll(0, scans.collectProposals(metadata, index));
-            if (index.getShardCount() > 1) {
-                proposals.sort(Comparator.comparingLong(FieldProposal::timestampMillis));
-            }
+        proposals.addAll(0, scans.collectProposals(metadata, index));
+        if (index.getShardCount() > 1) {
+            proposals.sort(Comparator.comparingLong(FieldProposal::timestampMillis));
         }
         metadata = controller.getMetadata();
         while (needsDecision(metadata, indexId, proposals)) {
-            metadata = commitProposals(metadata, indexId, recordedFields, proposals);
+            metadata = commitFields(metadata, indexId, fields -> proposals.forEach(fields::acceptProposal));
         }
         return metadata.getVersion();
     }
 
-    /** Returns later metadata, which lacks the proposals if another transaction came first. */
-    private ClusterMetadata commitProposals(
-            ClusterMetadata metadata, long indexId, List<FieldProposal> recordedFields, List<FieldProposal> proposals) {
+    /** Returns metadata in which the index has the fields that its shards of release 0.1.0 recorded. */
+    private ClusterMetadata finishUpgrade(ClusterMetadata metadata, long indexId) {
+        if (!FieldCatalogs.isUpgrading(metadata, indexId)) {
+            return metadata;
+        }
+        List<FieldProposal> recordedFields = scans.collectRecordedFields(metadata, metadata.getIndex(indexId));
+        ClusterMetadata latest = controller.getMetadata();
+        while (FieldCatalogs.isUpgrading(latest, indexId)) {
+            latest = commitFields(
+                    latest,
+                    indexId,
+                    fields -> recordedFields.forEach(recorded -> fields.addRecordedField(recorded.field())));
+        }
+        return latest;
+    }
+
+    /** Returns later metadata, which lacks the additions if another transaction came first. */
+    private ClusterMetadata commitFields(
+            ClusterMetadata metadata, long indexId, Consumer<DynamicFieldsBuilder> additions) {
         DynamicFieldsBuilder fields =
                 new DynamicFieldsBuilder(FieldCatalogs.getCatalog(metadata, metadata.getIndex(indexId)));
-        if (FieldCatalogs.isUpgrading(metadata, indexId)) {
-            recordedFields.forEach(recorded -> fields.addRecordedField(recorded.field()));
-        }
-        proposals.forEach(fields::acceptProposal);
+        additions.accept(fields);
         List<MetadataChange> changes = FieldEntries.planUpdate(metadata, indexId, fields.build());
         try {
             return controller.executeTransaction(changes).join();

@@ -1,5 +1,6 @@
 package io.seqstore.node.fields;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -37,10 +38,16 @@ final class FieldEntries {
      * Named by the index id.
      *
      * @param upgrading whether the fields are still those that release 0.1.0 kept in each shard
+     * @param releaseMappingCount while upgrading, the number of mapping versions that operations of that release can name
      * @param omitted a bit for each field of {@code fieldSet} that the index lacks; null until the first decision
      */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     record IndexEntry(
-            boolean upgrading, @Nullable String fieldSet, byte @Nullable [] omitted, byte @Nullable [] added) {}
+            boolean upgrading,
+            int releaseMappingCount,
+            @Nullable String fieldSet,
+            @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] omitted,
+            byte @Nullable [] added) {}
 
     /** Named by a hash of its content. */
     record FieldSet(byte[] fields) {}
@@ -58,9 +65,9 @@ final class FieldEntries {
 
     private static final int MAX_COMPARED_SET_COUNT = 16;
 
-    /** Keyed by identity: a value lives as long as some metadata version holds its entry. */
+    /** Keyed by identity: a value lives at most as long as some metadata version holds its entry. */
     private static final LoadingCache<FieldSet, DynamicFields> DECODED_SETS =
-            Caffeine.newBuilder().weakKeys().build(set -> decodeFields(set.fields));
+            Caffeine.newBuilder().weakKeys().softValues().build(set -> decodeFields(set.fields));
 
     private FieldEntries() {}
 
@@ -157,7 +164,11 @@ final class FieldEntries {
         }
         List<DynamicField> added = listAddedFields(fields, shared);
         return new IndexEntry(
-                false, setName, omitted.toByteArray(), added.isEmpty() ? null : encodeFields(new DynamicFields(added)));
+                false,
+                0,
+                setName,
+                omitted.toByteArray(),
+                added.isEmpty() ? null : encodeFields(new DynamicFields(added)));
     }
 
     private static List<DynamicField> listAddedFields(DynamicFields fields, DynamicFields shared) {

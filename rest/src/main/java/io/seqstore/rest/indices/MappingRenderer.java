@@ -22,7 +22,7 @@ final class MappingRenderer {
 
     static MappingRenderer ofWholeMapping() {
         return new MappingRenderer(catalog ->
-                catalog.getMapping().toJson(catalog.getDynamicFields().listVariants()));
+                catalog.toMappingJson());
     }
 
     /** For {@code _mapping/field}. */

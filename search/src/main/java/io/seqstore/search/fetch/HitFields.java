@@ -1,5 +1,6 @@
 package io.seqstore.search.fetch;
 
+import io.seqstore.search.query.FieldFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -70,7 +71,7 @@ final class HitFields {
                 .filter(FetchOptions.FieldRequest::includesUnmapped)
                 .map(FetchOptions.FieldRequest::pattern)
                 .toList();
-        this.ignoredField = resolveDocValueField("_ignored", null);
+        this.ignoredField = new DocValueField(new Column(ValueSource.ofIgnoredPaths(context)), new ValueFormat(FieldFormat.ofType(ValueType.STRING), null, ZoneOffset.UTC));
         SearchView view = context.getView();
         for (FetchOptions.FieldRequest request : options.fields()) {
             view.getFieldVariants(request.pattern()).forEach(field -> validateRequest(request, field));

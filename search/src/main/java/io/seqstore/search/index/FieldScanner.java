@@ -1,5 +1,8 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
+import io.seqstore.search.mapping.Mapping;
+import java.util.function.LongFunction;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.search.index.document.DocumentSink;
@@ -38,7 +41,9 @@ public final class FieldScanner {
         public void finishDocument() {}
     };
 
-    private final OperationSource source;
+    private static final Mapping DISABLED_MAPPING = Mapping.parse("{\"enabled\":false}");
+
+private final OperationSource source;
 
     /** No operation up to this number has an undecided field, unless the field limit was reached and then raised. */
     private long decidedSeqNo = -1;
@@ -63,7 +68,7 @@ public final class FieldScanner {
             decidedSeqNo = -1;
         }
         wasLimitReached = fields.isLimitReached();
-        OperationParser parser = createParser(fields);
+        OperationParser parser = createParser(source::getMapping, fields);
         long coveredSeqNo = Math.max(decidedSeqNo, lastSeqNo - MAX_OPERATION_COUNT);
         if (view != null) {
             view.runGuarded(() -> parseFirstUntypedValues(view, fields, parser));
@@ -90,7 +95,7 @@ public final class FieldScanner {
                 addRecordedFields(new WireReader(summary), fields);
             }
             long coveredSeqNo = Math.max(compactedSeqNo, addCommittedFields(indexDirectory, fields));
-            new OperationCursor(source, coveredSeqNo + 1, lastSeqNo).parseRemainingOperations(createParser(fields));
+            int mappingCount = source.getReleaseMappingCount(); new OperationCursor(source, coveredSeqNo + 1, lastSeqNo).parseRemainingOperations(createParser(version -> version < mappingCount ? source.getMapping(version) : DISABLED_MAPPING, fields));
             recordedFields = fields.getProposals();
         }
         return recordedFields;
@@ -139,7 +144,6 @@ public final class FieldScanner {
         }
     }
 
-    private OperationParser createParser(DynamicFieldsBuilder fields) {
-        return new OperationParser(source::getMapping, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {});
+    private static OperationParser createParser(LongFunction<Mapping> mappings, DynamicFieldsBuilder fields) { return new OperationParser(mappings, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {});
     }
 }

@@ -21,6 +21,9 @@ public interface OperationSource {
 
     Mapping getMapping(long mappingVersion);
 
+/** While the index is upgrading, operations with a lower mapping version are those that release 0.1.0 wrote. */
+default int getReleaseMappingCount() { return 0; }
+
     /** Returns the same object until the mapping, the dynamic fields or the field limit change. */
     FieldCatalog getCatalog();
 

@@ -1,5 +1,8 @@
 package io.seqstore.search.index;
 
+import java.util.Objects;
+import io.seqstore.search.index.segment.MappedReads;
+import java.util.concurrent.atomic.AtomicReference;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.MergeSelector;
@@ -74,14 +77,12 @@ public final class ShardIndex implements Closeable {
     public SearchView acquireView() {
         IndexSnapshot acquired = store.acquireSnapshot();
         try (Closeable _ = acquired::decRef) {
-            long nowNanos = System.nanoTime();
-            acquired.segments.forEach(segment -> segment.expireOldVerification(nowNanos));
+            
             // The catalog is read after the snapshot, so it has every field that this copy has indexed.
-            ViewFields fields = verifier.verifySegments(acquired, source.getCatalog());
+            AtomicReference<ViewFields> fields = new AtomicReference<>(); MappedReads.runGuarded(acquired.segments, () -> fields.set(verifier.verifySegments(acquired, source.getCatalog())));
             acquired.incRef();
             return new SearchView(
-                    acquired, fields, acquired.maxSeqNo, ids -> source.findSeqNos(ids, acquired.maxSeqNo));
-        } catch (IOException e) {
+                    acquired, Objects.requireNonNull(fields.get()), acquired.maxSeqNo, ids -> source.findSeqNos(ids, acquired.maxSeqNo)); } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
@@ -110,7 +111,7 @@ public final class ShardIndex implements Closeable {
         try (SegmentReferences references = new SegmentReferences()) {
             RangeIndexer.Result result =
                     rangeIndexer.buildSegments(references, () -> rangeIndexer.indexPart(request, references));
-            rangeIndexer.deleteFiles(result.segments());
+            rangeIndexer.deleteFiles(result.segments()); result.segments().forEach(verifier::forgetSegment);
             IndexedRange range = new IndexedRange(
                     request.firstSeqNo(),
                     request.lastSeqNo(),

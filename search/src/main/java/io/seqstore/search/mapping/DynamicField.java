@@ -1,5 +1,6 @@
 package io.seqstore.search.mapping;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
 
@@ -11,9 +12,11 @@ import java.util.List;
 public record DynamicField(List<FieldMapping> variants) {
     private static final Interner<DynamicField> INTERNER = Interner.newWeakInterner();
 
-    /** Returns the same object for equal fields, because the indices of one template share most of theirs. */
+    private static final Interner<JsonNode> DEFINITIONS = Interner.newWeakInterner();
+
+/** Returns the same object for equal fields, because the indices of one template share most of theirs. */
     static DynamicField of(List<FieldMapping> variants) {
-        return INTERNER.intern(new DynamicField(List.copyOf(variants)));
+        return INTERNER.intern(new DynamicField(variants.stream().map(variant -> FieldMapping.parseFieldOrObject(variant.name(), DEFINITIONS.intern(variant.definition()))).toList()));
     }
 
     public FieldMapping getType() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the full dotted path
  * @param typeName the Elasticsearch type, such as "integer" or "match_only_text"
  * @param definition the field's JSON in the mapping; never modified
+ * @param pathKind for a further variant of a dynamic path, the kind of the path's type; see {@link #asVariantOf}
  */
 public record FieldMapping(
         String name,
@@ -24,7 +25,7 @@ public record FieldMapping(
         FieldKind kind,
         DateFormat dateFormat,
         List<FieldMapping> multiFields,
-        JsonNode definition) {
+        JsonNode definition, @Nullable FieldKind pathKind) {
     /** The second group tunes Elasticsearch's storage and does not change which documents match. */
     private static final Set<String> PARAMETERS =
             Set.of(("type index doc_values fields format locale analyzer search_analyzer "
@@ -48,7 +49,7 @@ public record FieldMapping(
         }
         List<FieldMapping> multiFields = new ArrayList<>();
         definition.path("fields").forEachEntry((key, value) -> multiFields.add(parse(name + "." + key, value)));
-        FieldMapping field = new FieldMapping(name, typeName, kind, dateFormat, List.copyOf(multiFields), definition);
+        FieldMapping field = new FieldMapping(name, typeName, kind, dateFormat, List.copyOf(multiFields), definition, null);
         field.validateValues();
         return field;
     }
@@ -62,7 +63,7 @@ public record FieldMapping(
                         FieldKind.UNINDEXED,
                         DateFormat.DEFAULT,
                         List.of(),
-                        definition)
+                        definition, null)
                 : parse(name, definition);
     }
 
@@ -129,9 +130,15 @@ public record FieldMapping(
         return parse(name, definition.<ObjectNode>deepCopy().put(parameter, value));
     }
 
-    /** Returns the name in the search index, where one path can hold values of several kinds. */
+    /**
+ * Returns this field as it is indexed at a path of {@code type}. A variant holds what the type cannot coerce, so its
+ * values are valid only under that type, and its indexed name says so.
+ */
+public FieldMapping asVariantOf(FieldMapping type) { return kind == type.kind ? this : new FieldMapping(name, typeName, kind, dateFormat, multiFields, definition, type.kind); }
+
+/** Returns the name in the search index, where one path can hold values of several kinds. */
     public String getIndexedName() {
-        return name + "#" + kind.name().toLowerCase(Locale.ROOT);
+        return name + "#" + (pathKind == null ? kind.name() : kind + "/" + pathKind).toLowerCase(Locale.ROOT);
     }
 
     public boolean isSearchable() {

@@ -1,5 +1,8 @@
 package io.seqstore.search.mapping;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -171,7 +174,12 @@ public final class Mapping {
         return json;
     }
 
-    /** Returns the leaf fields, without their multi-fields. */
+    /** A dynamic path can have scalars and members. JSON can define only one of the two, and the members are kept. */
+public static List<FieldMapping> omitScalarsAtObjects(List<FieldMapping> dynamicFields) {
+ NavigableSet<String> paths = dynamicFields.stream().map(FieldMapping::name).collect(Collectors.toCollection(TreeSet::new));
+ return dynamicFields.stream().filter(field -> field.isObject() || paths.subSet(field.name() + ".", field.name() + "/").isEmpty()).toList(); }
+
+/** Returns the leaf fields, without their multi-fields. */
     public Collection<FieldMapping> getFields() {
         return Collections.unmodifiableCollection(fields.values());
     }

@@ -158,7 +158,9 @@ public final class MemoryOperationSource implements OperationSource {
         return catalog;
     }
 
-    @Override
+    @Override public int getReleaseMappingCount() { return 1; }
+
+@Override
     public boolean canDecideFields() {
         return hasQuorum;
     }

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.document;
 
+import io.seqstore.search.mapping.FieldMapping;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.search.mapping.DynamicRules.ValueType;
@@ -49,6 +50,9 @@ final class PathNode {
     boolean plainObject;
 
     boolean hiddenByNesting;
+
+/** The field of a key whose object a template would make flattened, were it not past the field limit. */
+@Nullable FieldMapping untypedKey;
 
     /** For the type of the path, if it has one. */
     @Nullable

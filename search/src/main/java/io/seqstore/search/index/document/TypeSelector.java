@@ -51,7 +51,11 @@ public final class TypeSelector {
         return explicitField != null && proposeField(explicitField) ? explicitField : null;
     }
 
-    /** Returns the flattened field that the latest mapping has at {@code path}. */
+    boolean hasLaterMapping(String path) { return fields.getCatalog().getMapping().getField(path) != null; }
+
+boolean isPastLimit(String path) { return fields.isPastLimit(path); }
+
+/** Returns the flattened field that the latest mapping has at {@code path}. */
     @Nullable
     FieldMapping findFlattenedField(String path) {
         FieldMapping field = fields.getCatalog().getMapping().getField(path);

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.document;
 
+import java.util.Objects;
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.mapping.DynamicRules;
@@ -61,6 +62,8 @@ final class ValueIndexer {
     }
 
     void indexValue(PathNode node, JsonScalar value) {
+// Nothing records a null, so a copy that indexed it before the later mapping could not apply its null_value.
+if (value.type == ScalarType.NULL && node.role == Role.DYNAMIC && types.hasLaterMapping(node.path) && detectType(node, value) == null) { return; }
         ValueEncoder encoder = node.encoder;
         if (encoder == null || !encodeWithMultiFields(encoder, value)) {
             indexOtherValue(node, value);
@@ -158,13 +161,12 @@ final class ValueIndexer {
     }
 
     private Fallback createFallback(PathNode node, ValueType valueType) {
-        FieldMapping field = rules.createField(node.path, valueType);
-        FieldMapping widened = rules.widenField(field, valueType);
+        FieldMapping field = node.untypedKey != null ? node.untypedKey : rules.createField(node.path, valueType); FieldMapping widened = rules.widenField(field, valueType);
         FieldMapping variant = types.findVariant(node.path, widened.kind());
         if (variant != null
                 || (node.encoder != null && types.proposeField(field.kind() == widened.kind() ? field : widened))) {
-            return new Fallback(
-                    createEncoder(node, variant != null ? rules.widenField(variant, valueType) : widened, sink), false);
+            FieldMapping target = variant != null ? rules.widenField(variant, valueType) : widened;
+return new Fallback(createEncoder(node, target.asVariantOf(Objects.requireNonNull(types.findType(node.path))), sink), false);
         }
         return types.selectUntyped(node.path)
                 ? new Fallback(createEncoder(node, widened, keyedSink), true)

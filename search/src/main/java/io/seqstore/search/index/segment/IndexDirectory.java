@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import java.io.InputStream;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FileLookups;
 import io.seqstore.common.StoreException;
@@ -112,7 +113,8 @@ public final class IndexDirectory {
 
     /** Returns null if the file does not exist. */
     public byte @Nullable [] readFile(String fileName) throws IOException {
-        return hasFile(fileName) ? Files.readAllBytes(path.resolve(fileName)) : null;
+        if (!hasFile(fileName)) { return null; }
+try (InputStream stream = Files.newInputStream(path.resolve(fileName))) { try { return stream.readAllBytes(); } catch (IOException e) { throw reportCorruption(fileName, "it is unreadable: " + e); } }
     }
 
     /** Replaces the file atomically and durably. */

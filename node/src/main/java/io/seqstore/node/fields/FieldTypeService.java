@@ -75,10 +75,12 @@ public final class FieldTypeService implements AutoCloseable {
     }
 
     /** Returns the number of mapping versions that the operations of release 0.1.0 can name. Release 0.2.0 recorded none. */
-public int getReleaseMappingCount(long indexId) { FieldEntries.IndexEntry entry = FieldEntries.findEntry(peers.getMetadata(), indexId);
-return entry == null || entry.releaseMappingCount() == 0 ? Integer.MAX_VALUE : entry.releaseMappingCount(); }
+    public int getReleaseMappingCount(long indexId) {
+        FieldEntries.IndexEntry entry = FieldEntries.findEntry(peers.getMetadata(), indexId);
+        return entry == null || entry.releaseMappingCount() == 0 ? Integer.MAX_VALUE : entry.releaseMappingCount();
+    }
 
-/** Returns false while a request for the index is overdue. */
+    /** Returns false while a request for the index is overdue. */
     public boolean canDecideFields(long indexId) {
         CompletableFuture<Void> request = overdueRequests.get(indexId);
         return request == null || request.isDone();

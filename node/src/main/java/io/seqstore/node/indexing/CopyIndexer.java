@@ -79,7 +79,14 @@ final class CopyIndexer implements DerivedData {
     CompletableFuture<SearchView> acquireView(long minimumSeqNo) {
         gauge.recordSearch();
         requestOffer(minimumSeqNo, MIN_SHARED_OPERATIONS, SEARCH_OFFER_TIMEOUT);
-        return waitForVisibility(minimumSeqNo).thenApply(index -> { try { return index.acquireView(); } catch (CorruptDataException e) { scheduleWork(); throw createFailureError(e); } });
+        return waitForVisibility(minimumSeqNo).thenApply(index -> {
+            try {
+                return index.acquireView();
+            } catch (CorruptDataException e) {
+                scheduleWork();
+                throw createFailureError(e);
+            }
+        });
     }
 
     synchronized CompletableFuture<Void> flushIndex() {

@@ -98,9 +98,12 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
         return FieldCatalogs.getMapping(index, (int) mappingVersion);
     }
 
-    @Override public int getReleaseMappingCount() { return fieldTypes.getReleaseMappingCount(indexId); }
+    @Override
+    public int getReleaseMappingCount() {
+        return fieldTypes.getReleaseMappingCount(indexId);
+    }
 
-@Override
+    @Override
     public FieldCatalog getCatalog() {
         ClusterMetadata current = metadata.get();
         return FieldCatalogs.getCatalog(current, current.getIndex(indexId));

@@ -21,8 +21,7 @@ final class MappingRenderer {
     }
 
     static MappingRenderer ofWholeMapping() {
-        return new MappingRenderer(catalog ->
-                catalog.toMappingJson());
+        return new MappingRenderer(catalog -> catalog.toMappingJson());
     }
 
     /** For {@code _mapping/field}. */

@@ -1,6 +1,5 @@
 package io.seqstore.search.fetch;
 
-import io.seqstore.search.query.FieldFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,6 +14,7 @@ import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
@@ -71,7 +71,9 @@ final class HitFields {
                 .filter(FetchOptions.FieldRequest::includesUnmapped)
                 .map(FetchOptions.FieldRequest::pattern)
                 .toList();
-        this.ignoredField = new DocValueField(new Column(ValueSource.ofIgnoredPaths(context)), new ValueFormat(FieldFormat.ofType(ValueType.STRING), null, ZoneOffset.UTC));
+        this.ignoredField = new DocValueField(
+                new Column(ValueSource.ofIgnoredPaths(context)),
+                new ValueFormat(FieldFormat.ofType(ValueType.STRING), null, ZoneOffset.UTC));
         SearchView view = context.getView();
         for (FetchOptions.FieldRequest request : options.fields()) {
             view.getFieldVariants(request.pattern()).forEach(field -> validateRequest(request, field));

@@ -1,11 +1,9 @@
 package io.seqstore.search.index;
 
-import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
-import io.seqstore.search.mapping.Mapping;
-import java.util.function.LongFunction;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.search.index.document.DocumentSink;
+import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.document.TypeSelector;
 import io.seqstore.search.index.segment.IndexDirectory;
@@ -13,11 +11,13 @@ import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.FieldProposal;
+import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.apache.lucene.index.NumericDocValues;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,7 @@ public final class FieldScanner {
 
     private static final Mapping DISABLED_MAPPING = Mapping.parse("{\"enabled\":false}");
 
-private final OperationSource source;
+    private final OperationSource source;
 
     /** No operation up to this number has an undecided field, unless the field limit was reached and then raised. */
     private long decidedSeqNo = -1;
@@ -95,7 +95,10 @@ private final OperationSource source;
                 addRecordedFields(new WireReader(summary), fields);
             }
             long coveredSeqNo = Math.max(compactedSeqNo, addCommittedFields(indexDirectory, fields));
-            int mappingCount = source.getReleaseMappingCount(); new OperationCursor(source, coveredSeqNo + 1, lastSeqNo).parseRemainingOperations(createParser(version -> version < mappingCount ? source.getMapping(version) : DISABLED_MAPPING, fields));
+            int mappingCount = source.getReleaseMappingCount();
+            new OperationCursor(source, coveredSeqNo + 1, lastSeqNo)
+                    .parseRemainingOperations(createParser(
+                            version -> version < mappingCount ? source.getMapping(version) : DISABLED_MAPPING, fields));
             recordedFields = fields.getProposals();
         }
         return recordedFields;
@@ -144,6 +147,7 @@ private final OperationSource source;
         }
     }
 
-    private static OperationParser createParser(LongFunction<Mapping> mappings, DynamicFieldsBuilder fields) { return new OperationParser(mappings, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {});
+    private static OperationParser createParser(LongFunction<Mapping> mappings, DynamicFieldsBuilder fields) {
+        return new OperationParser(mappings, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {});
     }
 }

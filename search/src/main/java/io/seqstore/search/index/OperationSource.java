@@ -21,8 +21,10 @@ public interface OperationSource {
 
     Mapping getMapping(long mappingVersion);
 
-/** While the index is upgrading, operations with a lower mapping version are those that release 0.1.0 wrote. */
-default int getReleaseMappingCount() { return 0; }
+    /** While the index is upgrading, operations with a lower mapping version are those that release 0.1.0 wrote. */
+    default int getReleaseMappingCount() {
+        return 0;
+    }
 
     /** Returns the same object until the mapping, the dynamic fields or the field limit change. */
     FieldCatalog getCatalog();

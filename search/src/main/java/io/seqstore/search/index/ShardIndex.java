@@ -1,10 +1,8 @@
 package io.seqstore.search.index;
 
-import java.util.Objects;
-import io.seqstore.search.index.segment.MappedReads;
-import java.util.concurrent.atomic.AtomicReference;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.search.index.segment.IndexDirectory;
+import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.index.segment.MergeSelector;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
@@ -15,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,12 +77,18 @@ public final class ShardIndex implements Closeable {
     public SearchView acquireView() {
         IndexSnapshot acquired = store.acquireSnapshot();
         try (Closeable _ = acquired::decRef) {
-            
+
             // The catalog is read after the snapshot, so it has every field that this copy has indexed.
-            AtomicReference<ViewFields> fields = new AtomicReference<>(); MappedReads.runGuarded(acquired.segments, () -> fields.set(verifier.verifySegments(acquired, source.getCatalog())));
+            AtomicReference<ViewFields> fields = new AtomicReference<>();
+            MappedReads.runGuarded(
+                    acquired.segments, () -> fields.set(verifier.verifySegments(acquired, source.getCatalog())));
             acquired.incRef();
             return new SearchView(
-                    acquired, Objects.requireNonNull(fields.get()), acquired.maxSeqNo, ids -> source.findSeqNos(ids, acquired.maxSeqNo)); } catch (IOException e) {
+                    acquired,
+                    Objects.requireNonNull(fields.get()),
+                    acquired.maxSeqNo,
+                    ids -> source.findSeqNos(ids, acquired.maxSeqNo));
+        } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
@@ -111,7 +117,8 @@ public final class ShardIndex implements Closeable {
         try (SegmentReferences references = new SegmentReferences()) {
             RangeIndexer.Result result =
                     rangeIndexer.buildSegments(references, () -> rangeIndexer.indexPart(request, references));
-            rangeIndexer.deleteFiles(result.segments()); result.segments().forEach(verifier::forgetSegment);
+            rangeIndexer.deleteFiles(result.segments());
+            result.segments().forEach(verifier::forgetSegment);
             IndexedRange range = new IndexedRange(
                     request.firstSeqNo(),
                     request.lastSeqNo(),

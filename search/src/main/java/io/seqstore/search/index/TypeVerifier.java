@@ -45,9 +45,11 @@ final class TypeVerifier {
     }
 
     /** A segment that was built for another copy has unconfirmed fields, so it is verified if it returns. */
-synchronized void forgetSegment(SegmentLeaf segment) { states.remove(segment.getInfo()); }
+    synchronized void forgetSegment(SegmentLeaf segment) {
+        states.remove(segment.getInfo());
+    }
 
-/** Returns whether every value of {@code segment} is known to be in a field of the catalog. */
+    /** Returns whether every value of {@code segment} is known to be in a field of the catalog. */
     synchronized boolean isTyped(SegmentLeaf segment) {
         State state = states.get(segment.getInfo());
         return state != null && !state.hasUntypedValues;
@@ -114,7 +116,9 @@ synchronized void forgetSegment(SegmentLeaf segment) { states.remove(segment.get
                                 catalog.getMapping().getFields().stream(),
                                 catalog.getDynamicFields().listVariants().stream())
                         .noneMatch(field -> paths.hasPath(field.name())
-                                || (field.isFlattened() && field.equals(catalog.getMapping().getField(field.name())) && paths.hasPrefix(field.name() + ".")))
+                                || (field.isFlattened()
+                                        && field.equals(catalog.getMapping().getField(field.name()))
+                                        && paths.hasPrefix(field.name() + ".")))
                 : !paths.hasPrefix("");
         if (settled) {
             states.put(segment.getInfo(), new State(true, catalog));

@@ -42,7 +42,10 @@ public record ViewFields(
         }
         List<SearchField> variants = new ArrayList<>();
         catalog.getVariants(name).forEach(field -> variants.add(new SearchField(field)));
-        if (FieldCatalog.isMetadataName(name)) { if (name.equals(FieldCatalog.IGNORED.name()) && hasUndecidedPath("")) { throw createUndecidedError(name); }
+        if (FieldCatalog.isMetadataName(name)) {
+            if (name.equals(FieldCatalog.IGNORED.name()) && hasUndecidedPath("")) {
+                throw createUndecidedError(name);
+            }
             return variants;
         }
         String path = catalog.resolveAlias(name);
@@ -174,8 +177,12 @@ public record ViewFields(
     private void requireSettled(String name, String path, boolean hasUndecidedDescendant, boolean isUnknown) {
         PathDictionary paths = PathDictionary.ofUntypedPaths(unsettledSegments);
         if (hasUndecidedDescendant
-                || isUnknown || catalog.getMapping().getFields().stream().anyMatch(field -> field.getCopyTargets().stream().anyMatch(target -> (path + ".").startsWith(target + "."))
- && (paths.hasPath(field.name()) || paths.hasPrefix(field.name() + "."))) || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to") && paths.hasPrefix(""))
+                || isUnknown
+                || catalog.getMapping().getFields().stream()
+                        .anyMatch(field -> field.getCopyTargets().stream()
+                                        .anyMatch(target -> (path + ".").startsWith(target + "."))
+                                && (paths.hasPath(field.name()) || paths.hasPrefix(field.name() + ".")))
+                || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to") && paths.hasPrefix(""))
                 || streamPathAndAncestors(path)
                         .anyMatch(ancestor -> !catalog.isPastLimit(ancestor) && paths.hasPath(ancestor))) {
             throw createUndecidedError(name);

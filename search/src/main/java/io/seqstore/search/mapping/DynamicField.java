@@ -14,9 +14,12 @@ public record DynamicField(List<FieldMapping> variants) {
 
     private static final Interner<JsonNode> DEFINITIONS = Interner.newWeakInterner();
 
-/** Returns the same object for equal fields, because the indices of one template share most of theirs. */
+    /** Returns the same object for equal fields, because the indices of one template share most of theirs. */
     static DynamicField of(List<FieldMapping> variants) {
-        return INTERNER.intern(new DynamicField(variants.stream().map(variant -> FieldMapping.parseFieldOrObject(variant.name(), DEFINITIONS.intern(variant.definition()))).toList()));
+        return INTERNER.intern(new DynamicField(variants.stream()
+                .map(variant ->
+                        FieldMapping.parseFieldOrObject(variant.name(), DEFINITIONS.intern(variant.definition())))
+                .toList()));
     }
 
     public FieldMapping getType() {

@@ -126,7 +126,8 @@ public final class DynamicFieldsBuilder {
             }
             if (field.isContainer()) {
                 // It would change how the values below it are indexed.
-                if (hasPathWithPrefix(field.name() + ".") || (explicitField == null && catalog.getMapping().isDefined(field.name()))) {
+                if (hasPathWithPrefix(field.name() + ".")
+                        || (explicitField == null && catalog.getMapping().isDefined(field.name()))) {
                     return false;
                 }
                 containers.add(field);

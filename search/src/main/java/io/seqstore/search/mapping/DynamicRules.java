@@ -80,7 +80,8 @@ public final class DynamicRules {
 
     /** Returns whether some dynamic template sets the field parameter {@code name}. */
     public boolean hasTemplateParameter(String name) {
-        return !templates.isEmpty() && templates.stream().anyMatch(template -> template.mapping.findValue(name) != null);
+        return !templates.isEmpty()
+                && templates.stream().anyMatch(template -> template.mapping.findValue(name) != null);
     }
 
     /** Applies date and numeric detection to a JSON string. */

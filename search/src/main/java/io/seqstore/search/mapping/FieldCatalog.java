@@ -1,9 +1,9 @@
 package io.seqstore.search.mapping;
 
-import java.util.EnumSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,10 +64,15 @@ public final class FieldCatalog {
     }
 
     /** Returns the JSON of {@code _mapping}. It omits a field that was decided after its object stopped being dynamic. */
-public ObjectNode toMappingJson() { return mapping.toJson(Mapping.omitScalarsAtObjects(dynamicFields.listVariants()).stream()
- .filter(field -> mapping.isDefined(field.name()) || !EnumSet.of(ObjectMode.STATIC, ObjectMode.STRICT).contains(mapping.getObjectMode(field.name()))).toList()); }
+    public ObjectNode toMappingJson() {
+        return mapping.toJson(Mapping.omitScalarsAtObjects(dynamicFields.listVariants()).stream()
+                .filter(field -> mapping.isDefined(field.name())
+                        || !EnumSet.of(ObjectMode.STATIC, ObjectMode.STRICT)
+                                .contains(mapping.getObjectMode(field.name())))
+                .toList());
+    }
 
-/** Returns whether {@code path} has no type and can get none. */
+    /** Returns whether {@code path} has no type and can get none. */
     public boolean isPastLimit(String path) {
         return isLimitReached() && !hasDefinition(path);
     }
@@ -146,13 +151,17 @@ public ObjectNode toMappingJson() { return mapping.toJson(Mapping.omitScalarsAtO
         if (explicitField != null) {
             addMatches(explicitField, name, variants);
         }
-        List<FieldMapping> dynamicVariants = dynamicFields.getVariants(path); dynamicVariants.forEach(field -> addMatches(field.asVariantOf(dynamicVariants.getFirst()), name, variants));
+        List<FieldMapping> dynamicVariants = dynamicFields.getVariants(path);
+        dynamicVariants.forEach(field -> addMatches(field.asVariantOf(dynamicVariants.getFirst()), name, variants));
     }
 
     private static void addMatches(FieldMapping field, String name, List<FieldMapping> variants) {
         if (!field.name().equals(name)) {
             field.multiFields().forEach(multiField -> addMatches(multiField, name, variants));
-        } else if (!field.isObject() && variants.stream().noneMatch(variant -> variant.kind() == field.kind() && variant.pathKind() == field.pathKind())) {
+        } else if (!field.isObject()
+                && variants.stream()
+                        .noneMatch(
+                                variant -> variant.kind() == field.kind() && variant.pathKind() == field.pathKind())) {
             variants.add(field);
         }
     }

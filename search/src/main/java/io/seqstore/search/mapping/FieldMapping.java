@@ -25,7 +25,8 @@ public record FieldMapping(
         FieldKind kind,
         DateFormat dateFormat,
         List<FieldMapping> multiFields,
-        JsonNode definition, @Nullable FieldKind pathKind) {
+        JsonNode definition,
+        @Nullable FieldKind pathKind) {
     /** The second group tunes Elasticsearch's storage and does not change which documents match. */
     private static final Set<String> PARAMETERS =
             Set.of(("type index doc_values fields format locale analyzer search_analyzer "
@@ -49,7 +50,8 @@ public record FieldMapping(
         }
         List<FieldMapping> multiFields = new ArrayList<>();
         definition.path("fields").forEachEntry((key, value) -> multiFields.add(parse(name + "." + key, value)));
-        FieldMapping field = new FieldMapping(name, typeName, kind, dateFormat, List.copyOf(multiFields), definition, null);
+        FieldMapping field =
+                new FieldMapping(name, typeName, kind, dateFormat, List.copyOf(multiFields), definition, null);
         field.validateValues();
         return field;
     }
@@ -63,7 +65,8 @@ public record FieldMapping(
                         FieldKind.UNINDEXED,
                         DateFormat.DEFAULT,
                         List.of(),
-                        definition, null)
+                        definition,
+                        null)
                 : parse(name, definition);
     }
 
@@ -131,12 +134,16 @@ public record FieldMapping(
     }
 
     /**
- * Returns this field as it is indexed at a path of {@code type}. A variant holds what the type cannot coerce, so its
- * values are valid only under that type, and its indexed name says so.
- */
-public FieldMapping asVariantOf(FieldMapping type) { return kind == type.kind ? this : new FieldMapping(name, typeName, kind, dateFormat, multiFields, definition, type.kind); }
+     * Returns this field as it is indexed at a path of {@code type}. A variant holds what the type cannot coerce, so its
+     * values are valid only under that type, and its indexed name says so.
+     */
+    public FieldMapping asVariantOf(FieldMapping type) {
+        return kind == type.kind
+                ? this
+                : new FieldMapping(name, typeName, kind, dateFormat, multiFields, definition, type.kind);
+    }
 
-/** Returns the name in the search index, where one path can hold values of several kinds. */
+    /** Returns the name in the search index, where one path can hold values of several kinds. */
     public String getIndexedName() {
         return name + "#" + (pathKind == null ? kind.name() : kind + "/" + pathKind).toLowerCase(Locale.ROOT);
     }

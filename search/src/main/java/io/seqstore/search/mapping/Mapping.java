@@ -1,8 +1,5 @@
 package io.seqstore.search.mapping;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -16,9 +13,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,11 +175,16 @@ public final class Mapping {
     }
 
     /** A dynamic path can have scalars and members. JSON can define only one of the two, and the members are kept. */
-public static List<FieldMapping> omitScalarsAtObjects(List<FieldMapping> dynamicFields) {
- NavigableSet<String> paths = dynamicFields.stream().map(FieldMapping::name).collect(Collectors.toCollection(TreeSet::new));
- return dynamicFields.stream().filter(field -> field.isObject() || paths.subSet(field.name() + ".", field.name() + "/").isEmpty()).toList(); }
+    public static List<FieldMapping> omitScalarsAtObjects(List<FieldMapping> dynamicFields) {
+        NavigableSet<String> paths =
+                dynamicFields.stream().map(FieldMapping::name).collect(Collectors.toCollection(TreeSet::new));
+        return dynamicFields.stream()
+                .filter(field -> field.isObject()
+                        || paths.subSet(field.name() + ".", field.name() + "/").isEmpty())
+                .toList();
+    }
 
-/** Returns the leaf fields, without their multi-fields. */
+    /** Returns the leaf fields, without their multi-fields. */
     public Collection<FieldMapping> getFields() {
         return Collections.unmodifiableCollection(fields.values());
     }

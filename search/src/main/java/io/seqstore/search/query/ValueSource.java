@@ -88,9 +88,16 @@ public final class ValueSource {
     }
 
     /** Returns the {@code _ignored} paths that are indexed so far, even if some fields are undecided. */
-public static ValueSource ofIgnoredPaths(QueryContext context) { return new ValueSource(context, List.of(new SearchField(FieldCatalog.IGNORED)), FieldFormat.ofType(ValueType.STRING), null, () -> {}); }
+    public static ValueSource ofIgnoredPaths(QueryContext context) {
+        return new ValueSource(
+                context,
+                List.of(new SearchField(FieldCatalog.IGNORED)),
+                FieldFormat.ofType(ValueType.STRING),
+                null,
+                () -> {});
+    }
 
-/** Returns a source in which every document has {@code text}. */
+    /** Returns a source in which every document has {@code text}. */
     public static ValueSource ofConstant(QueryContext context, String name, String text) {
         FieldFormat format = FieldFormat.ofType(ValueType.STRING);
         context.getFieldTypes().recordFormat(name, format);

@@ -158,9 +158,12 @@ public final class MemoryOperationSource implements OperationSource {
         return catalog;
     }
 
-    @Override public int getReleaseMappingCount() { return 1; }
+    @Override
+    public int getReleaseMappingCount() {
+        return 1;
+    }
 
-@Override
+    @Override
     public boolean canDecideFields() {
         return hasQuorum;
     }

@@ -1,16 +1,16 @@
 package io.seqstore.search.index;
 
-import java.util.concurrent.TimeUnit;
-import io.seqstore.search.index.segment.SegmentLeaf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.search.index.segment.ExactPhraseQuery;
+import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.LeafReaderContext;
@@ -110,20 +110,27 @@ class PhraseCacheTest {
         }
     }
 
-    @Test void dropsCachedMatchesWhenTheVerificationExpires() throws IOException {
-try (TestIndex index = new TestIndex(directory, "{}")) {
-for (int number = 0; number < 100; number++) { index.index("id-" + number, "{\"text\":\"a b\"}"); }
-try (SearchView view = index.acquireView()) {
-IndexSearcher searcher = view.getSearcher();
-Query query = ExactPhraseQuery.optimizePhrase(createPhrase(view, "a b"), _ -> {});
-findTopHits(searcher, query); findTopHits(searcher, query);
-Weight weight = searcher.createWeight(query, ScoreMode.COMPLETE, 1);
-LeafReaderContext leaf = searcher.getLeafContexts().getFirst();
-assertThat(weight.count(leaf)).isEqualTo(100);
-((SegmentLeaf) leaf.reader()).expireOldVerification(System.nanoTime() + TimeUnit.MINUTES.toNanos(2));
-assertThat(weight.count(leaf)).isEqualTo(-1); } } }
+    @Test
+    void dropsCachedMatchesWhenTheVerificationExpires() throws IOException {
+        try (TestIndex index = new TestIndex(directory, "{}")) {
+            for (int number = 0; number < 100; number++) {
+                index.index("id-" + number, "{\"text\":\"a b\"}");
+            }
+            try (SearchView view = index.acquireView()) {
+                IndexSearcher searcher = view.getSearcher();
+                Query query = ExactPhraseQuery.optimizePhrase(createPhrase(view, "a b"), _ -> {});
+                findTopHits(searcher, query);
+                findTopHits(searcher, query);
+                Weight weight = searcher.createWeight(query, ScoreMode.COMPLETE, 1);
+                LeafReaderContext leaf = searcher.getLeafContexts().getFirst();
+                assertThat(weight.count(leaf)).isEqualTo(100);
+                ((SegmentLeaf) leaf.reader()).expireOldVerification(System.nanoTime() + TimeUnit.MINUTES.toNanos(2));
+                assertThat(weight.count(leaf)).isEqualTo(-1);
+            }
+        }
+    }
 
-private void compareWithLucene(SearchView view, PhraseQuery phrase, int documentCount) throws IOException {
+    private void compareWithLucene(SearchView view, PhraseQuery phrase, int documentCount) throws IOException {
         List<UnaryOperator<Query>> shapes = new ArrayList<>(List.of(query -> query, query -> new BoostQuery(query, 3)));
         int start = random.nextInt(documentCount);
         for (Query other : List.of(

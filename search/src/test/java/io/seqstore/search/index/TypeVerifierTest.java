@@ -1,16 +1,16 @@
 package io.seqstore.search.index;
 
-import io.seqstore.common.wire.WireWriter;
-import java.nio.file.Files;
-import io.seqstore.common.CorruptDataException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -158,30 +158,47 @@ class TypeVerifierTest {
         assertThat(history.getCatalog().getDynamicFields().getFields()).isEmpty();
     }
 
-    @Test void followsAnotherTypeWhenTheLostOneReturnsAsAVariant() throws IOException {
-try (ShardIndex index = openIndex()) {
-index.indexOperations(history.appendOperation("first", "{\"value\":\"7\"}"));
-history.setDynamicFields(DynamicFields.EMPTY);
-index.indexOperations(history.appendOperation("second", "{\"value\":[1,\"none\"]}"));
-index.getMerger().forceMerge();
-assertUndecided(index, "value");
-reindexSegments(index);
-try (SearchView view = index.acquireView()) { List<SearchField> variants = view.getFieldVariants("value");
-assertThat(view.getSearcher().count(variants.getFirst().newLongRangeQuery(7, 7))).isOne();
-assertThat(view.getSearcher().count(variants.getLast().newExistsQuery())).isOne(); } } }
+    @Test
+    void followsAnotherTypeWhenTheLostOneReturnsAsAVariant() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", "{\"value\":\"7\"}"));
+            history.setDynamicFields(DynamicFields.EMPTY);
+            index.indexOperations(history.appendOperation("second", "{\"value\":[1,\"none\"]}"));
+            index.getMerger().forceMerge();
+            assertUndecided(index, "value");
+            reindexSegments(index);
+            try (SearchView view = index.acquireView()) {
+                List<SearchField> variants = view.getFieldVariants("value");
+                assertThat(view.getSearcher().count(variants.getFirst().newLongRangeQuery(7, 7)))
+                        .isOne();
+                assertThat(view.getSearcher().count(variants.getLast().newExistsQuery()))
+                        .isOne();
+            }
+        }
+    }
 
-@Test void verifiesASegmentThatItBuiltForAnotherCopy() throws IOException {
-history.appendOperation("first", "{\"value\":7}");
-try (ShardIndex index = openIndex(); ExportedSegments<IndexedRange> built = index.buildRange(new RangeRequest(0, 0))) {
-assertThat(index.importRange(built.getDescription(), (file, target) -> { WireWriter bytes = new WireWriter();
-built.readBytes(file.info().fileName(), 0, file.sizeBytes(), bytes); target.write(bytes.toByteArray()); })).isTrue();
-assertUndecided(index, "value"); } }
+    @Test
+    void verifiesASegmentThatItBuiltForAnotherCopy() throws IOException {
+        history.appendOperation("first", "{\"value\":7}");
+        try (ShardIndex index = openIndex();
+                ExportedSegments<IndexedRange> built = index.buildRange(new RangeRequest(0, 0))) {
+            assertThat(index.importRange(built.getDescription(), (file, target) -> {
+                        WireWriter bytes = new WireWriter();
+                        built.readBytes(file.info().fileName(), 0, file.sizeBytes(), bytes);
+                        target.write(bytes.toByteArray());
+                    }))
+                    .isTrue();
+            assertUndecided(index, "value");
+        }
+    }
 
-@Test void reportsAnUnreadableCommitAsCorruption() throws IOException {
-Files.createDirectory(directory.resolve(CommitFile.NAME)); // It can be opened, but not read.
-assertThatThrownBy(this::openIndex).isInstanceOf(CorruptDataException.class); }
+    @Test
+    void reportsAnUnreadableCommitAsCorruption() throws IOException {
+        Files.createDirectory(directory.resolve(CommitFile.NAME)); // It can be opened, but not read.
+        assertThatThrownBy(this::openIndex).isInstanceOf(CorruptDataException.class);
+    }
 
-private ShardIndex openIndex() throws IOException {
+    private ShardIndex openIndex() throws IOException {
         return new ShardIndex(directory, history, new IndexResources(1 << 20, Runnable::run));
     }
 

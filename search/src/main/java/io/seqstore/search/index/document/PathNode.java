@@ -1,9 +1,9 @@
 package io.seqstore.search.index.document;
 
-import io.seqstore.search.mapping.FieldMapping;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.search.mapping.DynamicRules.ValueType;
+import io.seqstore.search.mapping.FieldMapping;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -51,8 +51,9 @@ final class PathNode {
 
     boolean hiddenByNesting;
 
-/** The field of a key whose object a template would make flattened, were it not past the field limit. */
-@Nullable FieldMapping untypedKey;
+    /** The field of a key whose object a template would make flattened, were it not past the field limit. */
+    @Nullable
+    FieldMapping untypedKey;
 
     /** For the type of the path, if it has one. */
     @Nullable

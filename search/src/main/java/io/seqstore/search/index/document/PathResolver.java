@@ -1,6 +1,5 @@
 package io.seqstore.search.index.document;
 
-import org.jspecify.annotations.Nullable;
 import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one mapping version: resolves member names to fields and objects. */
 final class PathResolver {
@@ -90,14 +90,21 @@ final class PathResolver {
     private void assignRole(PathNode node) {
         String path = node.path;
         // A dotted name stands for objects too.
-        FieldMapping refusedContainer = null; int depth = 0;
+        FieldMapping refusedContainer = null;
+        int depth = 0;
         for (int dot = path.indexOf('.'); dot > 0 && depth++ < Mapping.MAX_DEPTH; dot = path.indexOf('.', dot + 1)) {
-            FieldMapping container = addContainer(path.substring(0, dot)); refusedContainer = refusedContainer == null ? container : refusedContainer; }
-Role role = selectRole(path);
-node.untypedKey = null;
-if (refusedContainer != null && role == Role.DYNAMIC && types.isPastLimit(path)) {
- if (refusedContainer.isFlattened()) { node.untypedKey = FieldCatalog.createKeyField(refusedContainer, path); }
- else if (isExcluded(Mapping.EMPTY.withContainers(List.of(refusedContainer)), path)) { role = Role.SKIPPED; } }
+            FieldMapping container = addContainer(path.substring(0, dot));
+            refusedContainer = refusedContainer == null ? container : refusedContainer;
+        }
+        Role role = selectRole(path);
+        node.untypedKey = null;
+        if (refusedContainer != null && role == Role.DYNAMIC && types.isPastLimit(path)) {
+            if (refusedContainer.isFlattened()) {
+                node.untypedKey = FieldCatalog.createKeyField(refusedContainer, path);
+            } else if (isExcluded(Mapping.EMPTY.withContainers(List.of(refusedContainer)), path)) {
+                role = Role.SKIPPED;
+            }
+        }
         node.role = (role == Role.DYNAMIC || role == Role.FLATTENED_KEY) && node.hasBlankName ? Role.IGNORED : role;
         node.containerCount = containerCount;
         node.hiddenByNesting = mapping.isHiddenByNesting(path);
@@ -135,17 +142,24 @@ if (refusedContainer != null && role == Role.DYNAMIC && types.isPastLimit(path))
         return ignored ? Role.IGNORED : mode == ObjectMode.FLATTENED ? Role.FLATTENED_KEY : Role.DYNAMIC;
     }
 
-    private static boolean isExcluded(Mapping mapping, String path) { ObjectMode mode = mapping.getObjectMode(path);
-return mode == ObjectMode.DISABLED || (mode == ObjectMode.STATIC && !mapping.isDefined(path)) || mapping.isHiddenByNesting(path); }
+    private static boolean isExcluded(Mapping mapping, String path) {
+        ObjectMode mode = mapping.getObjectMode(path);
+        return mode == ObjectMode.DISABLED
+                || (mode == ObjectMode.STATIC && !mapping.isDefined(path))
+                || mapping.isHiddenByNesting(path);
+    }
 
-/** Returns the container of a dynamic template if the field limit refuses it. */
-private @Nullable FieldMapping addContainer(String path) {
+    /** Returns the container of a dynamic template if the field limit refuses it. */
+    private @Nullable FieldMapping addContainer(String path) {
         FieldMapping flattened = types.findFlattenedField(path);
         FieldMapping container =
                 flattened != null ? flattened : mapping.getDynamicRules().createContainer(path);
-        boolean isRefused = container != null && selectRole(path) == Role.DYNAMIC && types.findType(path) == null && !types.proposeField(container);
-applyContainers();
-return isRefused && types.isPastLimit(path) ? container : null;
+        boolean isRefused = container != null
+                && selectRole(path) == Role.DYNAMIC
+                && types.findType(path) == null
+                && !types.proposeField(container);
+        applyContainers();
+        return isRefused && types.isPastLimit(path) ? container : null;
     }
 
     private void applyContainers() {

@@ -51,11 +51,15 @@ public final class TypeSelector {
         return explicitField != null && proposeField(explicitField) ? explicitField : null;
     }
 
-    boolean hasLaterMapping(String path) { return fields.getCatalog().getMapping().getField(path) != null; }
+    boolean hasLaterMapping(String path) {
+        return fields.getCatalog().getMapping().getField(path) != null;
+    }
 
-boolean isPastLimit(String path) { return fields.isPastLimit(path); }
+    boolean isPastLimit(String path) {
+        return fields.isPastLimit(path);
+    }
 
-/** Returns the flattened field that the latest mapping has at {@code path}. */
+    /** Returns the flattened field that the latest mapping has at {@code path}. */
     @Nullable
     FieldMapping findFlattenedField(String path) {
         FieldMapping field = fields.getCatalog().getMapping().getField(path);

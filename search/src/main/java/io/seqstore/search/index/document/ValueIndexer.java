@@ -1,6 +1,5 @@
 package io.seqstore.search.index.document;
 
-import java.util.Objects;
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.mapping.DynamicRules;
@@ -9,6 +8,7 @@ import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each scalar to the field that can hold it, reports the others as ignored, and bounds a document's values. */
@@ -62,8 +62,13 @@ final class ValueIndexer {
     }
 
     void indexValue(PathNode node, JsonScalar value) {
-// Nothing records a null, so a copy that indexed it before the later mapping could not apply its null_value.
-if (value.type == ScalarType.NULL && node.role == Role.DYNAMIC && types.hasLaterMapping(node.path) && detectType(node, value) == null) { return; }
+        // Nothing records a null, so a copy that indexed it before the later mapping could not apply its null_value.
+        if (value.type == ScalarType.NULL
+                && node.role == Role.DYNAMIC
+                && types.hasLaterMapping(node.path)
+                && detectType(node, value) == null) {
+            return;
+        }
         ValueEncoder encoder = node.encoder;
         if (encoder == null || !encodeWithMultiFields(encoder, value)) {
             indexOtherValue(node, value);
@@ -161,12 +166,15 @@ if (value.type == ScalarType.NULL && node.role == Role.DYNAMIC && types.hasLater
     }
 
     private Fallback createFallback(PathNode node, ValueType valueType) {
-        FieldMapping field = node.untypedKey != null ? node.untypedKey : rules.createField(node.path, valueType); FieldMapping widened = rules.widenField(field, valueType);
+        FieldMapping field = node.untypedKey != null ? node.untypedKey : rules.createField(node.path, valueType);
+        FieldMapping widened = rules.widenField(field, valueType);
         FieldMapping variant = types.findVariant(node.path, widened.kind());
         if (variant != null
                 || (node.encoder != null && types.proposeField(field.kind() == widened.kind() ? field : widened))) {
             FieldMapping target = variant != null ? rules.widenField(variant, valueType) : widened;
-return new Fallback(createEncoder(node, target.asVariantOf(Objects.requireNonNull(types.findType(node.path))), sink), false);
+            return new Fallback(
+                    createEncoder(node, target.asVariantOf(Objects.requireNonNull(types.findType(node.path))), sink),
+                    false);
         }
         return types.selectUntyped(node.path)
                 ? new Fallback(createEncoder(node, widened, keyedSink), true)

@@ -1,12 +1,12 @@
 package io.seqstore.search.index.segment;
 
-import java.io.InputStream;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FileLookups;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -113,8 +113,16 @@ public final class IndexDirectory {
 
     /** Returns null if the file does not exist. */
     public byte @Nullable [] readFile(String fileName) throws IOException {
-        if (!hasFile(fileName)) { return null; }
-try (InputStream stream = Files.newInputStream(path.resolve(fileName))) { try { return stream.readAllBytes(); } catch (IOException e) { throw reportCorruption(fileName, "it is unreadable: " + e); } }
+        if (!hasFile(fileName)) {
+            return null;
+        }
+        try (InputStream stream = Files.newInputStream(path.resolve(fileName))) {
+            try {
+                return stream.readAllBytes();
+            } catch (IOException e) {
+                throw reportCorruption(fileName, "it is unreadable: " + e);
+            }
+        }
     }
 
     /** Replaces the file atomically and durably. */

@@ -12,7 +12,9 @@ public final class MappedReads {
      * Runs {@code action}, which reads {@code segments} of one index. If a page was unreadable or a file truncated, the
      * index is marked for a rebuild and {@code CorruptDataException} is thrown, so the action's output must be discarded.
      */
-    public static void runGuarded(List<SegmentLeaf> segments, IORunnable action) throws IOException { long nowNanos = System.nanoTime(); segments.forEach(segment -> segment.expireOldVerification(nowNanos));
+    public static void runGuarded(List<SegmentLeaf> segments, IORunnable action) throws IOException {
+        long nowNanos = System.nanoTime();
+        segments.forEach(segment -> segment.expireOldVerification(nowNanos));
         try {
             verifyLengths(segments);
             try {

@@ -11,7 +11,7 @@ final class Segment extends RefCount<Runnable> {
     private static final long VERIFICATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** Identifies this object in the {@link SegmentCache}, which must not keep the segment reachable. It expires with the verification. */
-volatile Object cacheKey = new Object();
+    volatile Object cacheKey = new Object();
 
     final SegmentInfo info;
     final SegmentData data;
@@ -43,7 +43,8 @@ volatile Object cacheKey = new Object();
     void expireOldVerification(long nowNanos) {
         if (nowNanos - verificationStartNanos > VERIFICATION_LIFETIME_NANOS) {
             verificationStartNanos = nowNanos;
-            data.expireVerification(); cacheKey = new Object();
+            data.expireVerification();
+            cacheKey = new Object();
         }
     }
 

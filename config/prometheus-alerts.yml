@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} answers 429 because of {{ $labels.reason }}."
+      - alert: SeqstoreRequestsRejected
+        expr: rate(seqstore_http_rejections_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers whole requests with 429."
       - alert: SeqstoreSlowDisk
         expr: histogram_quantile(0.99, rate(seqstore_wal_fsync_seconds_bucket[5m])) > 0.1
         for: 10m

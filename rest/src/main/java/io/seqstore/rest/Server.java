@@ -120,7 +120,12 @@ public final class Server implements AutoCloseable {
                         services.writeResources().workers(),
                         services.limits().maxDocumentBytes())
                 .register(router);
-        new GetEndpoints(metadataAccess, node.getGetService(), services.busyPolling()).register(router);
+        new GetEndpoints(
+                        metadataAccess,
+                        node.getGetService(),
+                        services.busyPolling(),
+                        node.getSearchService()::refreshShards)
+                .register(router);
         new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
         SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
         new SecurityEndpoints(metadataAccess).register(router);
@@ -132,7 +137,7 @@ public final class Server implements AutoCloseable {
         new InfoEndpoints(node.getSettings(), metadataAccess).register(router);
         new StatisticsEndpoints(node, catalog, nodeStatistics).register(router);
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
-        MonitoringHandlers.register(router, node, metadataAccess);
+        MonitoringHandlers.register(router, node, metadataAccess, services.statistics());
     }
 
     /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */

@@ -27,6 +27,10 @@ final class OperationFeed {
 
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
+    /** A page takes about four times its size while it is built, so the pages in progress get an eighth of the heap. */
+    private final Semaphore pagePermits =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / (32L * MAX_PAGE_BYTES), 1, 1024), true);
+
     private final Peers peers;
     private final LocalCopies copies;
     private final ReadRouter router;
@@ -39,7 +43,15 @@ final class OperationFeed {
             ShardId shardId = request.readShardId();
             return copies.passReadBarrier(shardId)
                     .thenApplyAsync(
-                            ignored -> readLocalPage(shardId, request.readVarLong(), request.readVarInt()), executor);
+                            ignored -> {
+                                pagePermits.acquireUninterruptibly();
+                                try {
+                                    return readLocalPage(shardId, request.readVarLong(), request.readVarInt());
+                                } finally {
+                                    pagePermits.release();
+                                }
+                            },
+                            executor);
         });
     }
 

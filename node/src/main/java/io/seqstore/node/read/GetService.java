@@ -56,7 +56,7 @@ public final class GetService implements AutoCloseable {
      */
     public CompletableFuture<Optional<Document>> getDocument(
             IndexMetadata index, String id, @Nullable String routing, @Nullable String preference, Executor executor) {
-        ShardId shardId = new ShardId(index.indexId(), ShardRouting.getShardNumber(id, routing, index.getShardCount()));
+        ShardId shardId = getShardId(index, id, routing);
         return router.routeRead(
                         shardId,
                         preference,
@@ -67,6 +67,10 @@ public final class GetService implements AutoCloseable {
                     StoreException cause = StoreException.from(failure);
                     throw cause.getStatus() == 404 ? StoreException.ofDeletedShard(shardId) : cause;
                 });
+    }
+
+    public static ShardId getShardId(IndexMetadata index, String id, @Nullable String routing) {
+        return new ShardId(index.indexId(), ShardRouting.getShardNumber(id, routing, index.getShardCount()));
     }
 
     /** Returns whether {@code preference} forbids reading other copies than those that it names. */

@@ -2,12 +2,12 @@ package io.seqstore.node.shard;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.port.UpdateFunction;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +17,14 @@ public final class DocumentUpdater implements UpdateFunction {
     private static final long MAX_DOCUMENT_BYTES =
             Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
 
+    private record Body(Map<String, JsonSlice> objects, Map<String, Boolean> flags) {}
+
     @Override
     public byte @Nullable [] applyUpdate(String id, byte @Nullable [] currentSource, byte[] updateBody) {
         try {
-            JsonNode updated = computeUpdate(id, currentSource, parseObject(updateBody));
-            byte[] source = updated == null ? null : Json.MAPPER.writeValueAsBytes(updated);
-            if (source != null && source.length > MAX_DOCUMENT_BYTES) {
-                throw StoreException.ofIllegalArgument("the update would grow [" + id + "] to " + source.length
-                        + " bytes, above the limit of " + MAX_DOCUMENT_BYTES);
+            byte[] source = computeUpdate(id, currentSource, parseBody(updateBody));
+            if (source != null) {
+                checkSize(id, source.length, MAX_DOCUMENT_BYTES);
             }
             return source;
         } catch (IOException e) {
@@ -32,30 +32,46 @@ public final class DocumentUpdater implements UpdateFunction {
         }
     }
 
-    private static @Nullable JsonNode computeUpdate(String id, byte @Nullable [] currentSource, ObjectNode body)
+    private static void checkSize(String id, int byteCount, long maxBytes) {
+        if (byteCount > maxBytes) {
+            throw StoreException.ofIllegalArgument("the update would grow [" + id + "] to at least " + byteCount
+                    + " bytes, above the limit of " + MAX_DOCUMENT_BYTES);
+        }
+    }
+
+    private static byte @Nullable [] computeUpdate(String id, byte @Nullable [] currentSource, Body body)
             throws IOException {
-        body.properties().forEach(property -> validateField(property.getKey(), property.getValue()));
-        if (!(body.get("doc") instanceof ObjectNode partialDocument)) {
+        JsonSlice partialDocument = body.objects.get("doc");
+        if (partialDocument == null) {
             throw new StoreException(
                     400, "action_request_validation_exception", "Validation Failed: 1: script or doc is missing;");
         }
         if (currentSource == null) {
-            JsonNode upsert = body.path("doc_as_upsert").asBoolean(false) ? partialDocument : body.get("upsert");
+            JsonSlice upsert =
+                    body.flags.getOrDefault("doc_as_upsert", false) ? partialDocument : body.objects.get("upsert");
             if (upsert == null) {
                 throw StoreException.ofDocumentMissing(id);
             }
-            return upsert;
+            return upsert.toCompactBytes();
         }
-        ObjectNode document = parseObject(currentSource);
-        boolean changed = mergeObject(document, partialDocument);
-        return changed || !body.path("detect_noop").asBoolean(true) ? document : null;
+        ByteArrayBuilder output = new ByteArrayBuilder();
+        boolean changed;
+        try (JsonParser document = Json.MAPPER.createParser(currentSource);
+                JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+            document.nextToken();
+            // Escaping can triple an unchanged document, which must remain a no-op.
+            long maxOutputBytes = Math.max(MAX_DOCUMENT_BYTES, 3L * currentSource.length);
+            changed = new PartialDocument(partialDocument)
+                    .mergeInto(document, currentSource, generator, () -> checkSize(id, output.size(), maxOutputBytes));
+        }
+        return changed || !body.flags.getOrDefault("detect_noop", true) ? output.toByteArray() : null;
     }
 
-    private static void validateField(String name, JsonNode value) {
+    private static void validateField(String name, JsonToken value) {
         String problem = switch (name) {
-            case "doc", "upsert" -> value.isObject() ? null : "must be an object";
+            case "doc", "upsert" -> value == JsonToken.START_OBJECT ? null : "must be an object";
             case "doc_as_upsert", "detect_noop" -> value.isBoolean() ? null : "must be true or false";
-            case "_source", "scripted_upsert" -> value.isBoolean() && !value.booleanValue() ? null : "is not supported";
+            case "_source", "scripted_upsert" -> value == JsonToken.VALUE_FALSE ? null : "is not supported";
             default -> "is not supported";
         };
         if (problem != null) {
@@ -63,26 +79,22 @@ public final class DocumentUpdater implements UpdateFunction {
         }
     }
 
-    /** Merges objects recursively and replaces all other values. Returns whether {@code target} changed. */
-    private static boolean mergeObject(ObjectNode target, ObjectNode changes) {
-        boolean changed = false;
-        for (Map.Entry<String, JsonNode> change : changes.properties()) {
-            if (target.get(change.getKey()) instanceof ObjectNode nestedTarget
-                    && change.getValue() instanceof ObjectNode nestedChanges) {
-                changed |= mergeObject(nestedTarget, nestedChanges);
-            } else {
-                changed |= !change.getValue().equals(target.replace(change.getKey(), change.getValue()));
-            }
-        }
-        return changed;
-    }
-
-    private static ObjectNode parseObject(byte[] json) throws IOException {
+    private static Body parseBody(byte[] json) throws IOException {
         try (JsonParser parser = Json.MAPPER.createParser(json)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new IOException("expected a JSON object");
             }
-            return (ObjectNode) Json.readExactTree(parser);
+            Body body = new Body(new HashMap<>(), new HashMap<>());
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                validateField(name, parser.nextToken());
+                Object previous = parser.currentToken().isBoolean()
+                        ? body.flags.put(name, parser.getBooleanValue())
+                        : body.objects.put(name, JsonSlice.readValue(parser, json));
+                if (previous != null) {
+                    throw new IOException("Duplicate field '" + name + "'");
+                }
+            }
+            return body;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.seqstore.rest.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -23,18 +24,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads by id: {@code _doc}, {@code _source} and {@code _mget}. */
 public final class GetEndpoints {
-    /** A get always returns the latest version, so {@code realtime} and {@code refresh} cannot change it. */
+    /** A get always returns the latest version, so {@code realtime} cannot change it, and {@code refresh} affects only searches. */
     private static final List<String> PARAMETERS =
             List.of("routing", "preference", "realtime", "refresh", "_source", "_source_includes", "_source_excludes");
     /** A result is held as read, in the response, and in the socket's buffer. */
@@ -48,6 +52,7 @@ public final class GetEndpoints {
     private final MetadataAccess metadataAccess;
     private final GetService getService;
     private final BusyPolling busyPolling;
+    private final Function<Collection<ShardId>, CompletableFuture<?>> refresher;
 
     /** @param filter null to omit the source */
     private record Lookup(
@@ -65,7 +70,12 @@ public final class GetEndpoints {
         }
     }
 
-    public GetEndpoints(MetadataAccess metadataAccess, GetService getService, BusyPolling busyPolling) {
+    public GetEndpoints(
+            MetadataAccess metadataAccess,
+            GetService getService,
+            BusyPolling busyPolling,
+            Function<Collection<ShardId>, CompletableFuture<?>> refresher) {
+        this.refresher = refresher;
         this.busyPolling = busyPolling;
         this.metadataAccess = metadataAccess;
         this.getService = getService;
@@ -91,7 +101,8 @@ public final class GetEndpoints {
                 WriteHeader.parseRouting(request.getParameter("routing")),
                 parseSourceParameters(request));
         return fetchMetadata(lookup.indexName)
-                .thenCompose(metadata -> executeLookup(request, metadata, lookup, request.getEventLoop()));
+                .thenCompose(
+                        metadata -> new RequestReader(request).executeLookup(metadata, lookup, request.getEventLoop()));
     }
 
     /** Only current metadata can tell that an index does not exist, or which index an alias names. */
@@ -102,21 +113,51 @@ public final class GetEndpoints {
                 : metadataAccess.fetchConfirmedMetadata();
     }
 
-    private CompletableFuture<Result> executeLookup(
-            RestRequest request, ClusterMetadata metadata, Lookup lookup, Executor executor) {
-        IndexMetadata index = new IndexResolver(metadata, IndexOptions.DEFAULT, request::isIndexAllowed)
-                .resolveSingleIndex(lookup.indexName);
-        return getService
-                .getDocument(index, lookup.id, lookup.routing, request.getParameter("preference"), executor)
-                .thenApply(document -> {
-                    Result result = new Result(lookup, index.name(), document);
-                    request.getBody().reserveMemory(COPIES_PER_RESULT * result.estimateJsonBytes());
-                    return result;
-                });
+    /** Executes the lookups of one request. Thread-safe. */
+    private final class RequestReader {
+        private final RestRequest request;
+        private final boolean refreshesShards;
+        private final Map<ShardId, CompletableFuture<?>> refreshes = new ConcurrentHashMap<>();
+
+        /** The shards that have used up their retries. Each further window of lookups would wait for them again. */
+        private final Map<ShardId, StoreException> unavailableShards = new ConcurrentHashMap<>();
+
+        RequestReader(RestRequest request) {
+            this.request = request;
+            refreshesShards = request.getBooleanParameter("refresh", false);
+        }
+
+        CompletableFuture<Result> executeLookup(ClusterMetadata metadata, Lookup lookup, Executor executor) {
+            IndexMetadata index = new IndexResolver(metadata, IndexOptions.DEFAULT, request::isIndexAllowed)
+                    .resolveSingleIndex(lookup.indexName);
+            ShardId shardId = GetService.getShardId(index, lookup.id, lookup.routing);
+            StoreException earlierFailure = unavailableShards.get(shardId);
+            if (earlierFailure != null) {
+                return CompletableFuture.failedFuture(earlierFailure);
+            }
+            CompletableFuture<Result> read = getService
+                    .getDocument(index, lookup.id, lookup.routing, request.getParameter("preference"), executor)
+                    .whenComplete((_, failure) -> {
+                        if (failure != null && StoreException.from(failure).getStatus() == 503) {
+                            unavailableShards.put(shardId, StoreException.from(failure));
+                        }
+                    })
+                    .thenApply(document -> {
+                        Result result = new Result(lookup, index.name(), document);
+                        request.getBody().reserveMemory(COPIES_PER_RESULT * result.estimateJsonBytes());
+                        return result;
+                    });
+            return refreshesShards
+                    ? read.thenCombine(
+                            refreshes.computeIfAbsent(shardId, _ -> refresher.apply(List.of(shardId))),
+                            (result, _) -> result)
+                    : read;
+        }
     }
 
     private RestResponse readDocuments(RestRequest request) {
         List<Lookup> lookups = parseLookups(request);
+        RequestReader reader = new RequestReader(request);
         Map<String, CompletableFuture<ClusterMetadata>> metadataByName = new HashMap<>();
         ArrayDeque<CompletableFuture<Result>> pendingResults = new ArrayDeque<>();
         JsonOutput output = new JsonOutput(4096).appendRaw("{\"docs\":[");
@@ -126,7 +167,10 @@ public final class GetEndpoints {
                 Lookup lookup = lookups.get(i + pendingResults.size());
                 pendingResults.add(metadataByName
                         .computeIfAbsent(lookup.indexName, this::fetchMetadata)
-                        .thenCompose(metadata -> executeLookup(request, metadata, lookup, Runnable::run)));
+                        .thenCompose(metadata -> {
+                            WriteHeader.validateKey("_id", lookup.id);
+                            return reader.executeLookup(metadata, lookup, Runnable::run);
+                        }));
             }
             output.appendRaw(i == 0 ? "" : ",");
             try {
@@ -166,16 +210,16 @@ public final class GetEndpoints {
         String defaultIndexName = request.getParameter("index");
         SourceFilter defaultFilter = parseSourceParameters(request);
         List<Lookup> lookups = new ArrayList<>();
+        Map<String, String> resolvedNames = new HashMap<>();
         for (JsonNode document : documents) {
             JsonFields fields = new JsonFields("docs", document);
             String indexName = defaultIndexName == null
                     ? fields.requireString("_index")
                     : fields.getString("_index", defaultIndexName);
             String id = fields.requireString("_id");
-            WriteHeader.validateKey("_id", id);
             JsonNode source = fields.getNode("_source");
             lookups.add(new Lookup(
-                    IndexNames.resolveDateMath(indexName),
+                    resolvedNames.computeIfAbsent(indexName, IndexNames::resolveDateMath),
                     id,
                     WriteHeader.parseRouting(fields.getString("routing", request.getParameter("routing", ""))),
                     source == null ? defaultFilter : SourceFilter.parse(source)));

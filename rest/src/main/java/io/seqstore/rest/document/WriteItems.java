@@ -9,12 +9,14 @@ import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.write.BulkWrite;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The parsed items of one write request. Their sources stay in the request body. Not thread-safe. */
@@ -24,6 +26,11 @@ final class WriteItems {
     private final int maxDocumentBytes;
     private final List<Item> items = new ArrayList<>();
     private final Map<WriteTarget.Name, WriteTarget> targets = new HashMap<>();
+
+    /** By item index, whether a later item of the request has already reached the same document. */
+    private IntPredicate isOvertaken = _ -> false;
+
+    private record DocumentKey(String indexName, @Nullable String id) {}
 
     /** @param failure why the header or the source is invalid */
     record Item(
@@ -98,9 +105,20 @@ final class WriteItems {
         return targets.values();
     }
 
-    /** Gives the items at {@code itemIndices} new, unresolved targets, and returns these items. */
+    /** Gives the items at the ascending {@code itemIndices} new, unresolved targets, and returns these items. */
     WriteItems renewTargets(int[] itemIndices) {
         WriteItems selected = new WriteItems(body, maxDocumentBytes);
+        Map<DocumentKey, Integer> lastSentIndices = new HashMap<>();
+        for (int itemIndex = 0; itemIndex < items.size(); itemIndex++) {
+            Item item = items.get(itemIndex);
+            if (item.failure == null
+                    && item.header.item().id() != null
+                    && Arrays.binarySearch(itemIndices, itemIndex) < 0) {
+                lastSentIndices.put(getDocumentKey(itemIndex), itemIndex);
+            }
+        }
+        selected.isOvertaken =
+                index -> lastSentIndices.getOrDefault(selected.getDocumentKey(index), -1) > itemIndices[index];
         for (int itemIndex : itemIndices) {
             Item item = items.get(itemIndex);
             WriteTarget target =
@@ -112,6 +130,11 @@ final class WriteItems {
             items.set(itemIndex, selected.items.getLast());
         }
         return selected;
+    }
+
+    private DocumentKey getDocumentKey(int itemIndex) {
+        WriteHeader header = getHeader(itemIndex);
+        return new DocumentKey(header.target().getIndexName(), header.item().id());
     }
 
     /**
@@ -128,6 +151,11 @@ final class WriteItems {
                     item.failure != null ? item.failure : header.target().findFailure(writeItem);
             if (failure != null) {
                 bulk.addFailure(failure);
+            } else if (isOvertaken.test(bulk.getItemCount())) {
+                bulk.addFailure(
+                        StoreException.ofOverload(
+                                "[" + writeItem.id()
+                                        + "]: not applied, because an alias moved and a later item of the bulk has already reached the document"));
             } else {
                 WriteTarget target = header.target();
                 int itemIndex = bulk.addItem(target.getIndex(), writeItem, body, item.sourceOffset, item.sourceLength);

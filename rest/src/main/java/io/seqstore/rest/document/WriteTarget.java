@@ -99,6 +99,11 @@ final class WriteTarget {
     /** Blocks until every shard has {@code minimumCopies} started copies, or records a failure after {@code timeout}. */
     void waitForActiveShards(Catalog catalog, RestRequest request, int minimumCopies, Duration timeout) {
         if (index != null
+                && minimumCopies != Integer.MAX_VALUE
+                && minimumCopies > index.settings().getReplicaCount() + 1) {
+            failure = StoreException.ofUnavailableShard("wait_for_active_shards=" + minimumCopies
+                    + " exceeds the number of copies of index [" + index.name() + "]");
+        } else if (index != null
                 && !request.waitWhileConnected(
                         timeout, interval -> catalog.waitForActiveShards(getIndexName(), minimumCopies, interval))) {
             failure = StoreException.ofUnavailableShard(

@@ -1,15 +1,21 @@
 package io.seqstore.rest.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
+import io.seqstore.rest.http.RestResponse.BodyWriter;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FilterPath(Set<List<String>> includes, Set<List<String>> excludes) {
     private static final List<String> MATCHED = List.of();
+    private static final Pattern UNESCAPED_DOT = Pattern.compile("(?<!\\\\)\\.");
     public static final FilterPath INCLUDE_ALL = new FilterPath(Set.of(MATCHED), Set.of());
 
     public static FilterPath parse(String patterns) {
@@ -31,7 +38,9 @@ public record FilterPath(Set<List<String>> includes, Set<List<String>> excludes)
         for (String pattern : patterns.strip().split("\\s*,\\s*")) {
             boolean isExclude = pattern.startsWith("-");
             (isExclude ? excludes : includes)
-                    .add(Arrays.asList(pattern.substring(isExclude ? 1 : 0).split("\\.", -1)));
+                    .add(Arrays.stream(UNESCAPED_DOT.split(pattern.substring(isExclude ? 1 : 0), -1))
+                            .map(segment -> segment.replace("\\.", "."))
+                            .toList());
         }
         return new FilterPath(includes.isEmpty() ? Set.of(MATCHED) : includes, excludes);
     }
@@ -80,31 +89,65 @@ public record FilterPath(Set<List<String>> includes, Set<List<String>> excludes)
         return remaining;
     }
 
-    /** Returns the kept parts of {@code value}, or null if there are none. */
-    public @Nullable JsonNode filterValue(JsonNode value) {
-        if (includesSubtree() || value.isEmpty()) {
-            return includesValue() ? value : null;
-        }
-        if (includes.isEmpty()) {
-            return null;
-        }
-        if (value.isArray()) {
-            ArrayNode elements = Json.MAPPER.createArrayNode();
-            for (JsonNode element : value) {
-                JsonNode kept = filterValue(element);
-                if (kept != null) {
-                    elements.add(kept);
-                }
+    /** Returns the JSON of the kept parts of {@code value}, or null if there are none. */
+    public @Nullable String filterValue(JsonNode value) {
+        StringWriter output = new StringWriter();
+        try (JsonParser parser = value.traverse();
+                JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+            parser.nextToken();
+            if (!copyKeptParts(parser, generator)) {
+                return null;
             }
-            return elements.isEmpty() ? null : elements;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        ObjectNode fields = Json.MAPPER.createObjectNode();
-        for (Map.Entry<String, JsonNode> field : value.properties()) {
-            JsonNode kept = enterField(field.getKey()).filterValue(field.getValue());
-            if (kept != null) {
-                fields.set(field.getKey(), kept);
+        return output.toString();
+    }
+
+    /** Copies the kept parts of the value at the current token, and returns whether there are any. */
+    boolean copyKeptParts(JsonParser parser, JsonGenerator generator) throws IOException {
+        return copyKeptParts(parser, generator, new ArrayDeque<>());
+    }
+
+    /** @param openings the names and opening brackets above this value that are not written yet, because nothing in them is kept so far */
+    private boolean copyKeptParts(JsonParser parser, JsonGenerator generator, Deque<BodyWriter> openings)
+            throws IOException {
+        if (includes.isEmpty()
+                || excludes.contains(MATCHED)
+                || (parser.currentToken().isScalarValue() && !includesValue())) {
+            parser.skipChildren();
+            return false;
+        }
+        if (includesSubtree() || parser.currentToken().isScalarValue()) {
+            writeOpenings(generator, openings);
+            Json.copyExactValue(parser, generator);
+            return true;
+        }
+        boolean isArray = parser.isExpectedStartArrayToken();
+        openings.add(isArray ? JsonGenerator::writeStartArray : JsonGenerator::writeStartObject);
+        boolean isKept = parser.nextToken().isStructEnd() && includesValue();
+        for (; !parser.currentToken().isStructEnd(); parser.nextToken()) {
+            if (isArray) {
+                isKept |= copyKeptParts(parser, generator, openings);
+            } else {
+                String name = parser.currentName();
+                parser.nextToken();
+                openings.add(output -> output.writeFieldName(name));
+                isKept |= enterField(name).copyKeptParts(parser, generator, openings);
+                openings.pollLast();
             }
         }
-        return fields.isEmpty() ? null : fields;
+        if (isKept) {
+            writeOpenings(generator, openings);
+            generator.copyCurrentEvent(parser);
+        }
+        openings.pollLast();
+        return isKept;
+    }
+
+    private static void writeOpenings(JsonGenerator generator, Deque<BodyWriter> openings) throws IOException {
+        while (!openings.isEmpty()) {
+            openings.remove().writeBody(generator);
+        }
     }
 }

@@ -170,12 +170,12 @@ public final class RequestBody {
                     case ZSTD -> new ZstdInputStreamNoFinalizer(source).setLongMax(MAX_ZSTD_WINDOW_BITS);
                 }) {
             ensureCapacity(Math.min(
-                            expectedBytes,
-                            Math.min(maxLengthBytes, (long) MAX_CAPACITY_FACTOR * compressed.writerIndex()))
-                    + 1);
-            while (buffer.writeBytes(input, buffer.writableBytes()) >= 0) {
-                checkLength(getLength());
+                    maxLengthBytes, Math.min(expectedBytes, (long) MAX_CAPACITY_FACTOR * compressed.writerIndex())));
+            // The buffer grows only for a byte that exists.
+            for (int nextByte = input.read(); nextByte >= 0; nextByte = input.read()) {
+                checkLength(getLength() + 1L);
                 ensureCapacity(getLength() + 1L);
+                buffer.writeByte(nextByte).writeBytes(input, buffer.writableBytes());
             }
         } catch (IOException failure) {
             throw StoreException.ofIllegalArgument("cannot decompress the request body: " + failure);

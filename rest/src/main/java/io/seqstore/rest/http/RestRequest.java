@@ -3,7 +3,10 @@ package io.seqstore.rest.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpRequest;
@@ -24,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request. Path variables and query parameters share one namespace; an invalid value throws a 400. */
@@ -144,8 +148,23 @@ public final class RestRequest {
 
     /** Parses the body as a JSON object; no body gives an empty object. */
     public ObjectNode parseJsonBody() {
+        return parseJsonBody(UnaryOperator.identity());
+    }
+
+    /** As {@link #parseJsonBody()}, but each number becomes a string with its exact text. */
+    public ObjectNode parseJsonBodyWithNumbersAsText() {
+        return parseJsonBody(parser -> new JsonParserDelegate(parser) {
+            @Override
+            public @Nullable JsonToken nextToken() throws IOException {
+                JsonToken token = super.nextToken();
+                return token != null && token.isNumeric() ? JsonToken.VALUE_STRING : token;
+            }
+        });
+    }
+
+    private ObjectNode parseJsonBody(UnaryOperator<JsonParser> decorator) {
         body.reserveMemory((long) TREE_BYTES_PER_JSON_BYTE * body.getLength());
-        return parseJsonObject(body.getArray(), body.getOffset(), body.getLength());
+        return parseJsonObject(body.getArray(), body.getOffset(), body.getLength(), decorator);
     }
 
     /** Parses each line of the body as a JSON object; a blank line gives an empty object. */
@@ -156,19 +175,22 @@ public final class RestRequest {
         while (start < end) {
             int lineEnd = body.findLineEnd(start);
             body.reserveMemory(TREE_BYTES_PER_JSON_BYTE * (lineEnd - start + 8L));
-            objects.add(parseJsonObject(body.getArray(), start, lineEnd - start));
+            objects.add(parseJsonObject(body.getArray(), start, lineEnd - start, UnaryOperator.identity()));
             start = lineEnd + 1;
         }
         return objects;
     }
 
-    private static ObjectNode parseJsonObject(byte[] bytes, int offset, int length) {
-        try {
-            JsonNode value = Json.MAPPER.readTree(bytes, offset, length);
+    private static ObjectNode parseJsonObject(
+            byte[] bytes, int offset, int length, UnaryOperator<JsonParser> decorator) {
+        // A tree keeps only the last value of a repeated key, which would silently drop a clause of a query.
+        try (JsonParser parser =
+                Json.MAPPER.createParser(bytes, offset, length).enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)) {
+            JsonNode value = Json.MAPPER.readTree(decorator.apply(parser));
             if (value instanceof ObjectNode object) {
                 return object;
             }
-            if (value.isMissingNode()) {
+            if (value == null) {
                 return Json.MAPPER.createObjectNode();
             }
             throw new StoreException(400, "parse_exception", "request body must be a JSON object");
@@ -242,12 +264,18 @@ public final class RestRequest {
         authorizer = callerAuthorizer;
     }
 
-    /** Decodes the query string and returns the names in it. The last of several values wins. */
+    /** Decodes the query string and returns the names in it. A name may be repeated only with the same value. */
     Set<String> decodeQueryParameters() {
         if (path.length() < head.uri().length()) {
             new QueryStringDecoder(decodeRawUtf8(head.uri()), UTF_8, true, Integer.MAX_VALUE, true)
                     .parameters()
-                    .forEach((name, values) -> parameters.put(name, values.getLast()));
+                    .forEach((name, values) -> {
+                        if (!values.stream().allMatch(values.getFirst()::equals)) {
+                            throw StoreException.ofIllegalArgument("parameter [" + name + "] has several values "
+                                    + values + "; write a list as one value with commas");
+                        }
+                        parameters.put(name, values.getFirst());
+                    });
         }
         return parameters.keySet();
     }

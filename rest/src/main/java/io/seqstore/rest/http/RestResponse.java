@@ -7,9 +7,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -106,33 +109,62 @@ public record RestResponse(
         return new RestResponse(status, contentType, body, length, headers, isFiltered, bytes);
     }
 
-    private JsonNode parseBody() throws IOException {
-        try (JsonParser parser = Json.MAPPER.createParser(body, 0, length)) {
-            parser.nextToken();
-            return Json.readExactTree(parser);
+    RestResponse applyFormat(FilterPath filter, boolean isPretty, RequestBody requestBody) {
+        // Writes filter their own responses, so an applied write never fails here.
+        RestResponse filtered = filter.includesSubtree() ? this : rewriteBody(filter, false, requestBody);
+        try {
+            return isPretty ? filtered.rewriteBody(FilterPath.INCLUDE_ALL, true, requestBody) : filtered;
+        } catch (StoreException insufficientMemory) {
+            return filtered;
         }
     }
 
-    RestResponse applyFormat(FilterPath filter, boolean isPretty, RequestBody requestBody) {
+    /** Measures the result first, because indentation can multiply its size by the depth of the JSON. */
+    private RestResponse rewriteBody(FilterPath filter, boolean isPretty, RequestBody requestBody) {
         try {
-            if (length > MAX_UNCHARGED_BYTES) {
-                requestBody.reserveMemory((long) RestRequest.TREE_BYTES_PER_JSON_BYTE * length);
+            ByteCounter counter = new ByteCounter();
+            writeFormatted(filter, isPretty, counter);
+            if (counter.byteCount > MAX_UNCHARGED_BYTES) {
+                // The socket's buffer holds a second copy.
+                requestBody.reserveMemory(2 * counter.byteCount);
             }
-        } catch (StoreException insufficientMemory) {
-            // Only indentation is optional. Writes filter their own responses, so an applied write never fails here.
-            if (filter.includesSubtree()) {
-                return this;
-            }
-            throw insufficientMemory;
+            byte[] formatted = new byte[Math.toIntExact(counter.byteCount)];
+            writeFormatted(
+                    filter,
+                    isPretty,
+                    new ByteBufOutputStream(Unpooled.wrappedBuffer(formatted).clear()));
+            return new RestResponse(status, contentType, formatted, formatted.length, headers, true, null);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
-        RestResponse formatted = generateJson(status, generator -> {
-            JsonNode kept = filter.filterValue(parseBody());
+    }
+
+    private void writeFormatted(FilterPath filter, boolean isPretty, OutputStream output) throws IOException {
+        try (JsonParser parser = Json.MAPPER.createParser(body, 0, length);
+                JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
             if (isPretty) {
                 generator.useDefaultPrettyPrinter();
             }
-            generator.writeTree(kept == null ? Json.MAPPER.createObjectNode() : kept);
+            parser.nextToken();
+            if (!filter.copyKeptParts(parser, generator)) {
+                generator.writeStartObject();
+                generator.writeEndObject();
+            }
             generator.writeRaw(isPretty ? "\n" : "");
-        });
-        return new RestResponse(status, contentType, formatted.body, formatted.length, headers, true, null);
+        }
+    }
+
+    private static final class ByteCounter extends OutputStream {
+        private long byteCount;
+
+        @Override
+        public void write(int value) {
+            byteCount++;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            byteCount += length;
+        }
     }
 }

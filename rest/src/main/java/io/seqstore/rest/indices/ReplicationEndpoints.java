@@ -70,6 +70,14 @@ public record ReplicationEndpoints(Catalog catalog, AdminService admin) {
         long fromSeqNo = request.getLongParameter("from_seq_no", 0);
         return admin.readOperations(
                         new ShardId(index.indexId(), shardNumber), fromSeqNo, size, request.getParameter("preference"))
+                .thenApply(page -> {
+                    // The page is charged as it arrives, because it can wait long for a thread.
+                    request.getBody()
+                            .reserveOverhead(page.operations().stream()
+                                    .mapToLong(operation -> 128L + operation.source().length)
+                                    .sum());
+                    return page;
+                })
                 .thenApplyAsync(
                         page -> LargeResponses.generateJson(request, generator -> writePage(generator, page)),
                         Thread::startVirtualThread)

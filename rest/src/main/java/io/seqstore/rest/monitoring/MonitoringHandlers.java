@@ -2,10 +2,12 @@ package io.seqstore.rest.monitoring;
 
 import static java.util.Objects.requireNonNull;
 
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.rest.http.HttpStatistics;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestResponse;
@@ -22,7 +24,12 @@ public final class MonitoringHandlers {
 
     private MonitoringHandlers() {}
 
-    public static void register(Router router, Node node, MetadataAccess metadataAccess) {
+    public static void register(Router router, Node node, MetadataAccess metadataAccess, HttpStatistics statistics) {
+        CounterWithCallback.builder()
+                .name("seqstore_http_rejections_total")
+                .help("HTTP responses with status 429")
+                .callback(callback -> callback.call(statistics.rejections.doubleValue()))
+                .register(node.getMetricsRegistry());
         node.getMetricsRegistry().register(new ClusterMetrics(metadataAccess));
         registerHeapGauge(node);
         OverviewSampler sampler = new OverviewSampler(node, metadataAccess);

@@ -52,6 +52,83 @@ class DocumentApiIT extends SharedCluster {
     }
 
     @Test
+    void refusesRepeatedKeysExceptInDocuments() {
+        first.sendRequest("PUT /repeated/_doc/1?refresh=true {'tag':'red','tag':'blue'}");
+        first.checkError(
+                "POST /repeated/_delete_by_query {'query':{'bool':{'filter':{'match_none':{}},'filter':{'match_all':{}}}}}",
+                400,
+                "Duplicate field 'filter'");
+        first.checkText("GET /repeated/_source/1?filter_path=tag", "{'tag':'red','tag':'blue'}");
+    }
+
+    @Test
+    void refusesAParameterWithSeveralValues() {
+        first.checkError("GET /_cluster/health?level=shards&level=cluster", 400, "several values");
+        first.checkStatus("GET /_cluster/health?level=cluster&level=cluster", 200);
+    }
+
+    @Test
+    void refusesToWaitForMoreCopiesThanTheIndexHas() {
+        first.sendRequest("PUT /one-copy {'settings':{'number_of_replicas':0}}");
+        first.checkError("PUT /one-copy/_doc/1?wait_for_active_shards=2 {}", 503, "exceeds the number of copies");
+        first.checkStatus("PUT /one-copy/_doc/1?wait_for_active_shards=all {}", 201);
+    }
+
+    @Test
+    void refreshesTheShardOfAGet() {
+        for (int count = 1; count <= 10; count++) {
+            first.sendRequest("PUT /refreshed-by-get/_doc/" + count + " {}");
+            first.sendRequest("GET /refreshed-by-get/_doc/" + count + "?refresh=true");
+            first.checkResponse("GET /refreshed-by-get/_count", 200, "{'count':" + count + "}");
+        }
+    }
+
+    @Test
+    void matchesEscapedDotsInFilterPath() {
+        first.sendRequest("PUT /dotted/_doc/1 {'log.level':'error','log':{'level':'info'}}");
+        first.checkText("GET /dotted/_source/1?filter_path=log%5C.level", "{'log.level':'error'}");
+    }
+
+    @Test
+    void readsEachIdOfAMultiGetAsWritten() {
+        first.sendRequest("PUT /numeric-ids/_doc/1.10 {}");
+        first.checkResponse(
+                "POST /numeric-ids/_mget {'ids':[1.10,'',1.1]}",
+                200,
+                "{'docs':[{'_id':'1.10','found':true},{'error':{}},{'found':false}]}");
+    }
+
+    @Test
+    void appliesNoItemAfterALaterOneWhenAnAliasMoves() {
+        first.sendRequest("PUT /order-old {'aliases':{'order':{}}}");
+        first.sendRequest("PUT /order-new");
+        first.sendRequest("PUT /order-delay {'settings':{'number_of_replicas':5}}");
+        // The bulk resolves its names, which creates the last index, and then waits for the unassigned replicas.
+        CompletableFuture<JsonNode> bulk =
+                CompletableFuture.supplyAsync(() -> first.sendRequest("""
+                POST /_bulk?wait_for_active_shards=all&timeout=2m
+                {'index':{'_index':'order','_id':'deleted'}}
+                {}
+                {'index':{'_index':'order','_id':'kept'}}
+                {}
+                {'delete':{'_index':'order-new','_id':'deleted'}}
+                {'delete':{'_index':'order-delay','_id':'1'}}
+                {'index':{'_index':'order-created'}}
+                {}
+                """), Thread::startVirtualThread);
+        Polling.waitUntil(
+                "the bulk has started",
+                () -> first.client().get("/order-created").isSuccessful());
+        first.sendRequest("""
+                POST /_aliases {'actions':[{'remove':{'index':'order-old','alias':'order'}},
+                                           {'add':{'index':'order-new','alias':'order'}}]}""");
+        first.sendRequest("PUT /order-delay/_settings {'number_of_replicas':2}");
+        assertThat(bulk.join().findValuesAsText("status")).containsExactly("429", "201", "404", "404", "201");
+        first.checkStatus("GET /order-new/_doc/deleted", 404);
+        first.checkStatus("GET /order-new/_doc/kept", 200);
+    }
+
+    @Test
     void handlesByteOrderMarkAndInvalidIdEncoding() {
         first.sendRequest("PUT /encodings/_doc/caf%EF%BF%BD \uFEFF{'a':1}");
         first.checkError("PUT /encodings/_doc/caf%E9 {'a':2}", 400, "not valid UTF-8");

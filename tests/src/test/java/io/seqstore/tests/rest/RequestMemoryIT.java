@@ -16,11 +16,15 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that retain more memory than their size suggests, on a node with a small heap. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RequestMemoryIT {
     private static TestCluster cluster;
     private static RestChecker checker;
@@ -55,8 +59,47 @@ class RequestMemoryIT {
                                 .status()))
                 .toList();
         assertThat(statuses).containsOnly(429, 503);
+        assertThat(checker.client().get("/metrics").text()).containsPattern("seqstore_http_rejections_total [1-9]");
     }
 
+    @Test
+    void omitsIndentationThatExceedsTheBudget() {
+        checker.sendRequest("PUT /nested {'mappings':{'enabled':false}}");
+        // 500 KB, and about 20 MB with indentation.
+        String source = "{'a':".repeat(90) + "[" + "{'b':1},".repeat(62_000) + "1]" + "}".repeat(90);
+        checker.sendRequest("PUT /nested/_doc/1 " + source);
+        assertThat(checker.client().get("/nested/_source/1?pretty").text().length())
+                .isEqualTo(source.length());
+    }
+
+    @Test
+    void servesOrRefusesConcurrentOperationPages() {
+        checker.sendRequest("PUT /feed {'mappings':{'enabled':false}}");
+        for (int count = 0; count < 10; count++) {
+            checker.sendRequest(
+                    "POST /feed/_bulk " + ("{'index':{}}\n{'a':'" + "x".repeat(10_000) + "'}\n").repeat(100));
+        }
+        assertThat(IntStream.range(0, 200)
+                        .boxed()
+                        .gather(Gatherers.mapConcurrent(
+                                200,
+                                _ -> checker.client().get("/feed/_operations").status())))
+                .isSubsetOf(200, 429);
+        Polling.waitUntil(
+                "a page is served",
+                () -> checker.client().get("/feed/_operations").isSuccessful());
+    }
+
+    @Test
+    void refusesAMultiGetWhoseErrorsExceedTheBudget() {
+        assertThat(checker.client()
+                        .post("/" + "x".repeat(15_000) + "/_mget", "{\"ids\":[" + "\"a\",".repeat(99_999) + "\"a\"]}")
+                        .status())
+                .isIn(400, 413);
+    }
+
+    /** Runs last, because its requests can displace others for a moment after it ends. */
+    @Order(Integer.MAX_VALUE)
     @ParameterizedTest
     @ValueSource(
             strings = {

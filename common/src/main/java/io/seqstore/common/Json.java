@@ -1,17 +1,55 @@
 package io.seqstore.common;
-
 import com.fasterxml.jackson.core.JsonGenerator;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 
 /** The shared JSON mapper, for everything off the ingest path. */
 public final class Json {
     public static final ObjectMapper MAPPER = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
     private Json() {}
+
+    /** Reads the value at the current token. Unlike Jackson's tree parser, it keeps each number's text, which determines how the field is indexed. */
+    public static JsonNode readExactTree(JsonParser parser) throws IOException {
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                ObjectNode object = NODES.objectNode();
+                for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                    parser.nextToken();
+                    object.set(name, readExactTree(parser));
+                }
+                yield object;
+            }
+            case START_ARRAY -> {
+                ArrayNode array = NODES.arrayNode();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    array.add(readExactTree(parser));
+                }
+                yield array;
+            }
+            // A short integer has only one text, except for -0, and its own node type is much smaller.
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+                parser.isExpectedNumberIntToken()
+                                && parser.getTextLength() < 10
+                                && !parser.getText().equals("-0")
+                        ? NODES.numberNode(parser.getIntValue())
+                        : NODES.rawValueNode(new RawValue(parser.getText()));
+            case VALUE_STRING -> NODES.textNode(parser.getText());
+            case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
+            default -> NODES.nullNode();
+        };
+    }
 
     /** Copies the value at the current token. Unlike Jackson, it keeps each number's text, which determines how the field is indexed. */
     public static void copyExactValue(JsonParser parser, JsonGenerator generator) throws IOException {
@@ -26,4 +64,5 @@ public final class Json {
             depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
         } while (depth > 0 && parser.nextToken() != null);
     }
+
 }

@@ -1,4 +1,5 @@
 package io.seqstore.node.admin;
+import java.util.concurrent.Semaphore;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;

@@ -1,4 +1,5 @@
 package io.seqstore.node.shard;
+import com.fasterxml.jackson.core.JsonGenerator;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;

@@ -197,7 +197,7 @@ public final class GetEndpoints {
     }
 
     private static List<Lookup> parseLookups(RestRequest request) {
-        JsonFields body = new JsonFields("mget", request.parseJsonBody());
+        JsonFields body = new JsonFields("mget", request.parseJsonBodyWithNumbersAsText());
         List<JsonNode> documents = new ArrayList<>(JsonFields.toElements(body.getNode("docs")));
         body.getStrings("ids").stream()
                 .limit(MAX_DOCUMENTS_PER_REQUEST + 1)

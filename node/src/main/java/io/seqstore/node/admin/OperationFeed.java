@@ -1,5 +1,4 @@
 package io.seqstore.node.admin;
-import java.util.concurrent.Semaphore;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

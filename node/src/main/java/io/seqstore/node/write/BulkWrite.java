@@ -40,10 +40,9 @@ public final class BulkWrite {
 
         void recordResponse(ItemGroup group) {
             ShardResponse response = group.getResponse();
+            StoreException failure = response.unansweredFailure();
             // Generated ids have no order, and their next group may find another shard that is not overloaded.
-            if (response.isRequestFailure()
-                    && (group.getShardNumber() != ItemGroup.ANY_SHARD
-                            || response.results().getFailure(0).getStatus() != 429)) {
+            if (failure != null && (group.getShardNumber() != ItemGroup.ANY_SHARD || failure.getStatus() != 429)) {
                 responses.put(getKey(group), response);
             }
         }

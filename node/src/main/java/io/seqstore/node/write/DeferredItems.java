@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The items that a primary left unexecuted, with status 429, because the updates before them used up its byte limit. */
 final class DeferredItems {
+    private final ShardResponse response;
     private final WriteResults results;
     private final int[] itemIndices;
 
-    private DeferredItems(WriteResults results, int[] itemIndices) {
-        this.results = results;
+    private DeferredItems(ShardResponse response, int[] itemIndices) {
+        this.response = response;
+        results = response.results();
         this.itemIndices = itemIndices;
     }
 
@@ -27,7 +29,7 @@ final class DeferredItems {
                 .filter(index -> results.getOutcome(index) == WriteOutcome.FAILED
                         && results.getFailure(index).getStatus() == 429)
                 .toArray();
-        return itemIndices.length == 0 ? null : new DeferredItems(results, itemIndices);
+        return itemIndices.length == 0 ? null : new DeferredItems(response, itemIndices);
     }
 
     WriteRequest buildRequest(WriteRequest original, RequestId requestId) {
@@ -40,8 +42,13 @@ final class DeferredItems {
         return builder.build(requestId).withAliasEpoch(original.getAliasEpoch());
     }
 
-    /** Replaces the refusals in the original results with the results of {@link #buildRequest}. */
-    void setResults(WriteResults resent) {
+    /** Returns the original response with the results of {@link #buildRequest} instead of the refusals. */
+    ShardResponse mergeResponse(ShardResponse resent) {
+        setResults(resent.results());
+        return new ShardResponse(response.shardId(), response.requestId(), results, resent.unansweredFailure());
+    }
+
+    private void setResults(WriteResults resent) {
         int resentCopyCount = resent.getCopyCounts().inSyncCount();
         if (resentCopyCount > 0 && resentCopyCount < results.getCopyCounts().inSyncCount()) {
             results.setCopyCounts(resent.getCopyCounts());

@@ -119,7 +119,7 @@ final class ShardRequestRunner {
 
         @Override
         public void complete(WriteResults results) {
-            finishRequest(new ShardResponse(shardId, request.getRequestId(), results));
+            finishRequest(new ShardResponse(shardId, request.getRequestId(), results, null));
         }
 
         @Override

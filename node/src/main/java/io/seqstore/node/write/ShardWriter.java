@@ -106,10 +106,14 @@ final class ShardWriter {
                 return;
             }
             WriteRequest remainder = deferred.buildRequest(request, generateRequestId(shardId, index));
-            sendUntilExecuted(shardId, index, load, remainder, deadlineMillis, isAbandoned, resent -> {
-                deferred.setResults(resent.results());
-                onResponse.accept(response);
-            });
+            sendUntilExecuted(
+                    shardId,
+                    index,
+                    load,
+                    remainder,
+                    deadlineMillis,
+                    isAbandoned,
+                    resent -> onResponse.accept(deferred.mergeResponse(resent)));
         });
     }
 

@@ -1,5 +1,7 @@
 package io.seqstore.node.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -98,7 +100,7 @@ public final class WriteService {
                     failure.shardId(),
                     failure.requestId(),
                     group.getItemCount(),
-                    failure.results().getFailure(0)));
+                    requireNonNull(failure.unansweredFailure())));
             onComplete.run();
             return;
         }

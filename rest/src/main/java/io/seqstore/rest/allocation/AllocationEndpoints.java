@@ -41,12 +41,15 @@ public final class AllocationEndpoints {
     public static void register(Router router, ControllerClient controller, AdminService admin) {
         var endpoints = new AllocationEndpoints(controller, admin);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET,POST", "/_cluster/allocation/explain")
+                .acceptBody()
                 .acceptParameters("include_yes_decisions")
                 .handleAsync(request -> {
                     ObjectNode body = request.parseJsonBody();
                     return endpoints.renderLatest(metadata -> ExplanationRenderer.renderExplanation(metadata, body));
                 });
-        router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_cluster/reroute").handleAsync(endpoints::rerouteShard);
+        router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_cluster/reroute")
+                .acceptBody()
+                .handleAsync(endpoints::rerouteShard);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/safe_to_stop")
                 .acceptParameters("nodes", "rack")
                 .handleAsync(request -> controller

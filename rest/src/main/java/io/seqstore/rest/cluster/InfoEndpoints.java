@@ -45,6 +45,7 @@ public record InfoEndpoints(Settings settings, MetadataAccess metadataAccess) {
                 .acceptParameters("include_defaults", "flat_settings", "master_timeout", "timeout")
                 .handleBlocking(this::getClusterSettings);
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT", "/_cluster/settings")
+                .acceptBody()
                 .acceptParameters("flat_settings", "master_timeout", "timeout")
                 .handleBlocking(request -> {
                     throw StoreException.ofIllegalArgument("settings "

@@ -89,6 +89,7 @@ public final class GetEndpoints {
                 .acceptParameters(PARAMETERS)
                 .handleAsync(request -> readDocument(request).thenApply(GetEndpoints::renderSource));
         router.addRoute(Privilege.READ, "GET,POST", "/_mget", "/{index}/_mget")
+                .acceptBody()
                 .acceptParameters(PARAMETERS)
                 .handleBlocking(this::readDocuments);
     }

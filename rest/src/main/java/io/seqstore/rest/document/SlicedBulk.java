@@ -18,10 +18,16 @@ final class SlicedBulk {
     private final RequestWriter writer;
     private final Executor workers;
     private final CompressedBody renderedItems;
-    private final WriteResponse.Summary summary = new WriteResponse.Summary();
+    private final WriteResponse.Summary summary;
     private final Set<ShardId> writtenShardIds = new HashSet<>();
 
-    SlicedBulk(BulkParser parser, RequestWriter writer, RequestBody body, Executor workers) {
+    SlicedBulk(
+            BulkParser parser,
+            RequestWriter writer,
+            WriteResponse.Summary summary,
+            RequestBody body,
+            Executor workers) {
+        this.summary = summary;
         this.parser = parser;
         this.writer = writer;
         this.workers = workers;

@@ -64,6 +64,7 @@ public final class WriteEndpoints {
     private static Router.RouteBuilder addWriteRoute(Router router, String methods, String... paths) {
         return router.addRoute(Privilege.CREATE_DOC, methods, paths)
                 .markAsDocumentWrite()
+                .acceptBodyIf(!methods.equals("DELETE"))
                 .acceptParameters("refresh", "timeout", "wait_for_active_shards", "include_source_on_error");
     }
 
@@ -71,12 +72,13 @@ public final class WriteEndpoints {
         long startNanos = System.nanoTime();
         RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ true);
         BulkParser parser = new BulkParser(request.getBody(), request::getParameter, maxDocumentBytes);
+        WriteResponse.Summary summary = new WriteResponse.Summary(request.isJavaScriptBulkHelper());
         return parseItems(request, parser::parseFirstSlice, items -> {
             writer.reserveShardRequests(parser.hasNextSlice());
             return parser.hasNextSlice()
-                    ? new SlicedBulk(parser, writer, request.getBody(), services.workers())
+                    ? new SlicedBulk(parser, writer, summary, request.getBody(), services.workers())
                             .writeSlices(items, startNanos)
-                    : writeItems(request, writer, items, response -> response.renderBulkResults(startNanos));
+                    : writeItems(request, writer, items, response -> response.renderBulkResults(summary, startNanos));
         });
     }
 

@@ -39,6 +39,12 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         private boolean hasSuccess;
         private boolean hasRenderedItem;
         private @Nullable StoreException retryableFailure;
+        private final boolean resendsRejectedItems;
+
+        /** @param resendsRejectedItems whether the client resends items with status 429, but not a request with that status */
+        Summary(boolean resendsRejectedItems) {
+            this.resendsRejectedItems = resendsRejectedItems;
+        }
 
         void addResults(BulkResults results) {
             hasFailure |= results.hasFailures();
@@ -60,7 +66,9 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
          * comes last. Several discard failed items but retry a failed request, so this throws if no item succeeded and one can be retried.
          */
         void appendOpening(JsonOutput output, String filterPath, long startNanos) {
-            if (!hasSuccess && retryableFailure != null) {
+            if (!hasSuccess
+                    && retryableFailure != null
+                    && !(resendsRejectedItems && retryableFailure.getStatus() == 429)) {
                 throw retryableFailure;
             }
             FilterPath filter = FilterPath.parse(filterPath);
@@ -80,8 +88,7 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
     }
 
     /** Renders a bulk that has only these items. */
-    RestResponse renderBulkResults(long startNanos) {
-        Summary summary = new Summary();
+    RestResponse renderBulkResults(Summary summary, long startNanos) {
         summary.addResults(results);
         int itemBytes = filterPath.isEmpty()
                 ? EXPECTED_RESULT_BYTES

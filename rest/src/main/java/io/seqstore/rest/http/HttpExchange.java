@@ -37,6 +37,7 @@ final class HttpExchange {
     private static final int HANDLER_BYTES = 5 * 1024;
 
     private static final int HEADER_OVERHEAD_BYTES = 128;
+    private static final int MAX_EMPTY_BODY_BYTES = 16;
 
     final RestRequest request;
     boolean isKeepAlive;
@@ -165,10 +166,21 @@ final class HttpExchange {
         try {
             if (request.hasBody()) {
                 checkContentType();
+                checkBodyIsAccepted();
             }
             return Objects.requireNonNull(route).handler().handleRequest(request);
         } catch (Throwable failure) {
             return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    /** Some clients send an empty object with every request. */
+    private void checkBodyIsAccepted() {
+        if (!Objects.requireNonNull(route).acceptsBody()
+                && (request.getBody().getLength() > MAX_EMPTY_BODY_BYTES
+                        || !request.parseJsonBody().isEmpty())) {
+            throw StoreException.ofIllegalArgument(
+                    "request [" + request.getMethod() + " " + request.getPath() + "] does not support having a body");
         }
     }
 
@@ -193,14 +205,15 @@ final class HttpExchange {
                         HttpHeaderNames.CONTENT_LENGTH,
                         Long.toString(response.length() + (remainder == null ? 0 : remainder.getLengthBytes())));
         response.headers().forEach(headers::add);
+        HttpResponseStatus status = HttpResponseStatus.valueOf(
+                response.status() == 429 && request.isJavaScriptBulkHelper() ? 503 : response.status());
         HttpUtil.setKeepAlive(headers, isKeepAlive ? head.protocolVersion() : HttpVersion.HTTP_1_1, isKeepAlive);
         if (remainder != null) {
-            return new DefaultHttpResponse(
-                    HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), headers);
+            return new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
         }
         return new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
+                status,
                 Unpooled.wrappedBuffer(
                         response.body(), 0, head.method().equals(HttpMethod.HEAD) ? 0 : response.length()),
                 headers,

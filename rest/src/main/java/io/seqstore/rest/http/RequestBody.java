@@ -8,9 +8,9 @@ import io.netty.buffer.Unpooled;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * A request body in one contiguous heap range, and the memory charged to its request. The range is pooled, and is
@@ -159,12 +159,17 @@ public final class RequestBody {
         declaredLengthBytes = 0;
         try (InputStream source = new ByteBufInputStream(compressed, true);
                 InputStream input = switch (encoding) {
-                    case GZIP -> new GZIPInputStream(source, INFLATE_STEP_BYTES);
+                    // The JDK's decoder treats an invalid header after a member as the end of the input.
+                    case GZIP -> new GzipCompressorInputStream(source, /* decompressConcatenated= */ true);
                     case DEFLATE ->
                         new InflaterInputStream(source, new Inflater(/* nowrap= */ !hasZlibHeader(compressed))) {
                             @Override
-                            public void close() {
+                            public void close() throws IOException {
+                                int trailingBytes = inf.finished() ? inf.getRemaining() + in.available() : 0;
                                 inf.end();
+                                if (trailingBytes > 0) {
+                                    throw new IOException(trailingBytes + " bytes follow the deflate stream");
+                                }
                             }
                         };
                     case ZSTD -> new ZstdInputStreamNoFinalizer(source).setLongMax(MAX_ZSTD_WINDOW_BITS);

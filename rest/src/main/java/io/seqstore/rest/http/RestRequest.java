@@ -73,6 +73,15 @@ public final class RestRequest {
         return head.headers().get(name);
     }
 
+    /**
+     * Returns whether the sender is the bulk helper of the JavaScript client, which pino uses. It resends items with status 429
+     * and requests with status 503, but ends permanently on a request with status 429.
+     */
+    public boolean isJavaScriptBulkHelper() {
+        String clientMetadata = getHeader("x-elastic-client-meta");
+        return clientMetadata != null && clientMetadata.contains(",js=") && clientMetadata.contains(",h=bp");
+    }
+
     public @Nullable String getParameter(String name) {
         return parameters.get(name);
     }

@@ -3,4 +3,9 @@ package io.seqstore.rest.http;
 import java.util.Set;
 
 /** A registered endpoint, with the query parameters that it accepts. */
-record Route(Privilege privilege, Set<String> parameters, boolean isDocumentWrite, RestHandler handler) {}
+record Route(
+        Privilege privilege,
+        Set<String> parameters,
+        boolean acceptsBody,
+        boolean isDocumentWrite,
+        RestHandler handler) {}

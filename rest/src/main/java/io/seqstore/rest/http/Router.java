@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>{@code
  * router.addRoute(Privilege.READ, "GET,POST", "/_count", "/{index}/_count")
  *         .acceptParameters("q", "preference")
+ *         .acceptBody()
  *         .handleBlocking(this::countDocuments);
  * }</pre>
  *
@@ -40,6 +41,7 @@ public final class Router {
         private final String methods;
         private final String[] paths;
         private final Set<String> parameters = new HashSet<>(COMMON_PARAMETERS);
+        private boolean acceptsBody;
         private boolean isDocumentWrite;
 
         private RouteBuilder(Privilege privilege, String methods, String[] paths) {
@@ -58,6 +60,16 @@ public final class Router {
             return this;
         }
 
+        /** Declares that the handler reads the body. Otherwise a request with one gets a 400, because it would be ignored. */
+        public RouteBuilder acceptBody() {
+            return acceptBodyIf(true);
+        }
+
+        public RouteBuilder acceptBodyIf(boolean isAccepted) {
+            acceptsBody = isAccepted;
+            return this;
+        }
+
         /** Runs the route on {@link HttpServices#writeResources}. */
         public RouteBuilder markAsDocumentWrite() {
             isDocumentWrite = true;
@@ -65,7 +77,7 @@ public final class Router {
         }
 
         public void handleAsync(RestHandler handler) {
-            Route route = new Route(privilege, Set.copyOf(parameters), isDocumentWrite, handler);
+            Route route = new Route(privilege, Set.copyOf(parameters), acceptsBody, isDocumentWrite, handler);
             for (String path : paths) {
                 for (String method : methods.split(",")) {
                     insertRoute(method, path, route);

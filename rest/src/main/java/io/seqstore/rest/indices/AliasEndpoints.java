@@ -39,11 +39,15 @@ public record AliasEndpoints(Catalog catalog) {
                         "/{index}/_alias/{name}")
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::getAliases);
-        router.addRoute(Privilege.ADMIN, "PUT,POST,DELETE", "/{index}/_alias/{name}", "/{index}/_aliases/{name}")
-                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
-                .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
-                .handleBlocking(this::changeAlias);
+        for (String method : List.of("PUT", "POST", "DELETE")) {
+            router.addRoute(Privilege.ADMIN, method, "/{index}/_alias/{name}", "/{index}/_aliases/{name}")
+                    .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                    .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
+                    .acceptBodyIf(!method.equals("DELETE"))
+                    .handleBlocking(this::changeAlias);
+        }
         router.addRoute(Privilege.ADMIN, "POST", "/_aliases")
+                .acceptBody()
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::changeAliases);

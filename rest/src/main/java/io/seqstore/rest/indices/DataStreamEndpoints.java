@@ -47,6 +47,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::deleteDataStreams);
         router.addRoute(Privilege.ADMIN, "POST", "/{index}/_rollover", "/{index}/_rollover/{new_index}")
+                .acceptBody()
                 .acceptParameters("dry_run", "timeout", "master_timeout", IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::rollOverIndex);
         router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", "/{index}/_ilm/explain")

@@ -51,6 +51,7 @@ public final class IndexEndpoints {
 
     public void register(Router router) {
         router.addRoute(Privilege.ADMIN, "PUT", "/{index}")
+                .acceptBody()
                 .acceptParameters("timeout", "master_timeout", "wait_for_active_shards")
                 .handleBlocking(this::createIndex);
         router.addRoute(Privilege.ADMIN, "DELETE", "/{index}")
@@ -83,9 +84,11 @@ public final class IndexEndpoints {
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::describeFields);
         router.addRoute(Privilege.ADMIN, "PUT", "/_settings", "/{index}/_settings")
+                .acceptBody()
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .handleBlocking(this::updateSettings);
         router.addRoute(Privilege.ADMIN, "PUT,POST", "/{index}/_mapping")
+                .acceptBody()
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .handleBlocking(this::updateMappings);
     }

@@ -82,6 +82,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
                 .acceptParameters("local", "master_timeout", "timeout", "flat_settings")
                 .handleBlocking(request -> getValues(request, resource));
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,POST", path + "/{name}")
+                .acceptBody()
                 .acceptParameters("create", "cause", "master_timeout", "timeout")
                 .handleBlocking(request -> putValue(request, resource));
         router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", path + "/{name}")

@@ -44,6 +44,7 @@ import org.apache.lucene.util.BytesRef;
 record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteService writeService) {
     void register(Router router) {
         router.addRoute(Privilege.WRITE, "POST", "/{index}/_delete_by_query")
+                .acceptBody()
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters(SearchParameters.QUERY)
                 .acceptParameters(

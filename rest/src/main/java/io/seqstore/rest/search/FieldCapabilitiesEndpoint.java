@@ -18,6 +18,7 @@ import java.util.Map;
 record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
     void register(Router router) {
         router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET,POST", "/_field_caps", "/{index}/_field_caps")
+                .acceptBody()
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .acceptParameters("fields", "include_unmapped", "types")
                 .handleBlocking(this::getCapabilities);

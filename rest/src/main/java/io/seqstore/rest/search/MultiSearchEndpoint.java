@@ -28,6 +28,7 @@ record MultiSearchEndpoint(SearchService service, Catalog catalog) {
 
     void register(Router router) {
         router.addRoute(Privilege.READ, "GET,POST", "/_msearch", "/{index}/_msearch")
+                .acceptBody()
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters(SearchParameters.EXECUTION)
                 .acceptParameters("max_concurrent_searches")

@@ -18,10 +18,11 @@ import java.time.Duration;
 record PointInTimeEndpoints(SearchService service, Catalog catalog) {
     void register(Router router) {
         router.addRoute(Privilege.READ, "POST", "/{index}/_pit")
+                .acceptBody()
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters("keep_alive", "max_concurrent_shard_requests")
                 .handleBlocking(this::openPointInTime);
-        router.addRoute(Privilege.READ, "DELETE", "/_pit").handleBlocking(this::closePointInTime);
+        router.addRoute(Privilege.READ, "DELETE", "/_pit").acceptBody().handleBlocking(this::closePointInTime);
     }
 
     private RestResponse openPointInTime(RestRequest request) throws InterruptedException {

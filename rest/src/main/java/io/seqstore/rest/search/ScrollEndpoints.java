@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 record ScrollEndpoints(SearchService service, Scrolls scrolls) {
     void register(Router router) {
         router.addRoute(Privilege.READ, "GET,POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
+                .acceptBody()
                 .acceptParameters("scroll", "scroll_id", "rest_total_hits_as_int")
                 .handleBlocking(this::continueScroll);
         router.addRoute(Privilege.READ, "DELETE", "/_search/scroll", "/_search/scroll/{scroll_id}")
+                .acceptBody()
                 .acceptParameters("scroll_id")
                 .handleBlocking(this::clearScrolls);
     }

@@ -32,6 +32,7 @@ public final class SearchEndpoints {
     public static void register(Router router, Catalog catalog, SearchService service, WriteService writeService) {
         SearchEndpoints endpoints = new SearchEndpoints(service, catalog);
         router.addRoute(Privilege.READ, "GET,POST", "/_search", "/{index}/_search")
+                .acceptBody()
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters(SearchParameters.QUERY)
                 .acceptParameters(SearchParameters.EXECUTION)
@@ -40,6 +41,7 @@ public final class SearchEndpoints {
                 .acceptParameters(SearchParameters.HITS)
                 .handleBlocking(endpoints::searchDocuments);
         router.addRoute(Privilege.READ, "GET,POST", "/_count", "/{index}/_count")
+                .acceptBody()
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters(SearchParameters.QUERY)
                 .acceptParameters("allow_partial_search_results")

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 record TermsEnumEndpoint(SearchService service, Catalog catalog) {
     void register(Router router) {
         router.addRoute(Privilege.READ, "GET,POST", "/{index}/_terms_enum")
+                .acceptBody()
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .handleBlocking(this::listTerms);
     }

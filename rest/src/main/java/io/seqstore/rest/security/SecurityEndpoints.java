@@ -85,6 +85,7 @@ public final class SecurityEndpoints {
     private static void addRoute(
             Router router, String methods, Function<RestRequest, RestResponse> handler, String... paths) {
         router.addRoute(Privilege.CLUSTER_ADMIN, methods, paths)
+                .acceptBodyIf(methods.contains("POST") || (methods.equals("DELETE") && paths[0].equals(API_KEY_PATH)))
                 .acceptParameters("refresh")
                 .handleBlocking(request -> {
                     getCaller(request).authorizeCredentialManagement();

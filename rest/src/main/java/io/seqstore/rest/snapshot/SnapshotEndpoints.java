@@ -71,6 +71,7 @@ public final class SnapshotEndpoints {
 
     private static void addRoute(Router router, String methods, Handler handler, String path, String... parameters) {
         router.addRoute(methods.equals("GET") ? Privilege.CLUSTER_MONITOR : Privilege.CLUSTER_ADMIN, methods, path)
+                .acceptBodyIf(methods.contains("POST"))
                 .acceptParameters("master_timeout")
                 .acceptParameters(parameters)
                 .handleBlocking(request -> SnapshotService.callRepository(() -> handler.handleRequest(request)));

@@ -44,11 +44,13 @@ class HttpServerTest {
                 .handleBlocking(request ->
                         RestResponse.ofText(200, request.getParameter("id") + "|" + request.getParameter("routing")));
         router.addRoute(Privilege.WRITE, "POST", "/_echo")
+                .acceptBody()
                 .markAsDocumentWrite()
                 .handleBlocking(request -> RestResponse.ofJson(request.parseJsonBody()));
         router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_secret")
                 .handleBlocking(request -> RestResponse.ofAcknowledged());
         router.addRoute(Privilege.WRITE, "POST", "/_delayed")
+                .acceptBody()
                 .markAsDocumentWrite()
                 .handleAsync(request -> {
                     delayedRequest.complete(request);
@@ -285,5 +287,23 @@ class HttpServerTest {
         }
         Matcher length = CONTENT_LENGTH.matcher(head);
         return head + new String(input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0), UTF_8);
+    }
+
+    @Test
+    void refusesTheJavaScriptBulkHelperWithAStatusThatItRetries() throws IOException {
+        startServer(Map.of());
+        delayedResponse.completeExceptionally(StoreException.ofOverload("no memory"));
+        assertThat(sendRequest(
+                        openSocket(),
+                        "POST /_delayed",
+                        "",
+                        "x-elastic-client-meta: es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp"))
+                .contains(" 503 ");
+        assertThat(sendRequest(
+                        openSocket(),
+                        "POST /_delayed",
+                        "",
+                        "x-elastic-client-meta: es=8.19.0,go=1.22.0,t=8.7.0,hc=1.22.0,h=bp"))
+                .contains(" 429 ");
     }
 }

@@ -14,11 +14,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 /** Bulk bodies of unusual size or form. The nodes have a heap of 256 MB. */
@@ -133,6 +136,33 @@ class BulkApiIT extends SharedCluster {
         assertThat(postEncodedBulk("zstd", Zstd.compress(new byte[100 << 20])).status())
                 .isEqualTo(413);
         assertThat(first.countDocuments("encoded")).isEqualTo(15_000);
+    }
+
+    @Test
+    void refusesBytesAfterTheLastCompleteCompressedStream() throws IOException {
+        byte[] body = "{\"delete\":{\"_index\":\"members\",\"_id\":\"1\"}}\n".getBytes(UTF_8);
+        ByteArrayOutputStream gzip = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(gzip)) {
+            output.write(body);
+        }
+        Map.of("gzip", gzip.toByteArray(), "zstd", Zstd.compress(body), "deflate", deflateBytes(body, false))
+                .forEach((encoding, stream) -> {
+                    byte[] twoStreams = ByteBuffer.allocate(2 * stream.length)
+                            .put(stream)
+                            .put(stream)
+                            .array();
+                    for (int length = stream.length + 1; length < twoStreams.length; length++) {
+                        assertThat(postEncodedBulk(encoding, Arrays.copyOf(twoStreams, length))
+                                        .status())
+                                .as("%s with %s of %s bytes", encoding, length, twoStreams.length)
+                                .isEqualTo(400);
+                    }
+                    assertThat(postEncodedBulk(encoding, twoStreams)
+                                    .getJson()
+                                    .path("items")
+                                    .size())
+                            .isEqualTo(encoding.equals("deflate") ? 0 : 2);
+                });
     }
 
     private JsonResponse postEncodedBulk(String encoding, byte[] body) {

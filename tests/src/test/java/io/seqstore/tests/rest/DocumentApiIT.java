@@ -1,5 +1,4 @@
 package io.seqstore.tests.rest;
-import io.seqstore.tests.Polling;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -391,5 +390,21 @@ class DocumentApiIT extends SharedCluster {
         String line = "{'index':{}}\n{'text':'" + "a".repeat(1000) + "'}\n";
         first.checkText("POST /limits/_bulk?filter_path=errors " + line.repeat(20_000), "{'errors':false}");
         assertThat(first.countDocuments("limits")).isEqualTo(20_003);
+    }
+
+    @Test
+    void refusesABodyThatTheEndpointWouldIgnore() {
+        first.sendRequest("PUT /ignored-body/_doc/1 {}");
+        for (String request : List.of(
+                "DELETE /ignored-body",
+                "DELETE /ignored-body/_doc/1",
+                "DELETE /_data_stream/ignored-body",
+                "DELETE /ignored-body/_alias/a",
+                "DELETE /_snapshot/repository/snapshot",
+                "POST /ignored-body/_forcemerge")) {
+            first.checkError(request + " {'query':{'match_none':{}}}", 400, "does not support having a body");
+        }
+        first.checkStatus("GET /ignored-body/_doc/1", 200);
+        first.sendRequest("DELETE /ignored-body {}");
     }
 }

@@ -1,5 +1,4 @@
 package io.seqstore.tests.rest;
-import io.seqstore.tests.Polling;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,5 @@
 package io.seqstore.node.snapshot;
+import java.util.Comparator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -237,7 +238,7 @@ public record RestorePlan(
         // The index id in this setting can belong to an unrelated index of this cluster.
         settings.remove(RolloverService.SOURCE_INDEX_ID_KEY);
         settings.putAll(planner.createDateSettings(LifecyclePolicy.START_DATE));
-        if (IndexGroup.isDataStream(planner.getMetadata(), IndexNames.getResourceName(targetName))) {
+        if (precedesWriteIndex(planner.getMetadata(), targetName)) {
             // The stream has another write index, and a policy deletes only an index that has rolled over.
             planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE).forEach(settings::putIfAbsent);
         }
@@ -254,7 +255,19 @@ public record RestorePlan(
         planner.addChange(new MetadataChange.CreateIndex(targetName, settings, getInitialMapping(index)));
     }
 
-    /** A renamed index joins no group, where it would duplicate the documents of the original. */
+    private static boolean precedesWriteIndex(ClusterMetadata metadata, String indexName) {
+IndexGroup stream = IndexGroup.ENTRIES.findValue(metadata, IndexNames.getResourceName(indexName));
+if (stream == null || !stream.isDataStream()) { return false; }
+String writeIndexName = stream.members().getLast().indexName();
+return !hasRolledOver(metadata, writeIndexName) || indexName.compareTo(writeIndexName) < 0;
+}
+
+/** Such an index is the write index of its stream only because it was restored without its successors. */
+private static boolean hasRolledOver(ClusterMetadata metadata, String indexName) {
+return metadata.getIndex(indexName).settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0;
+}
+
+/** A renamed index joins no group, where it would duplicate the documents of the original. */
     private List<IndexGroup.Member> selectMembers(IndexGroup group) {
         return group.members().stream()
                 .filter(member -> member.indexName().equals(targetNames.get(member.indexName())))
@@ -271,6 +284,10 @@ public record RestorePlan(
                 }
                 members.removeAll(existing.members());
                 members.addAll(existing.members());
+String writeIndexName = members.getLast().indexName();
+// The name of a backing index has its creation date and its generation.
+members.subList(0, members.size() - (hasRolledOver(planner.getMetadata(), writeIndexName) ? 0 : 1))
+.sort(Comparator.comparing(IndexGroup.Member::indexName));
             }
             planner.addChange(new MetadataChange.RequireIndexAbsent(name));
             planner.addChange(

@@ -1,4 +1,5 @@
 package io.seqstore.rest.search;
+import java.util.concurrent.CompletionException;
 
 import static java.util.Objects.requireNonNull;
 
@@ -91,10 +92,14 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                     index.name(),
                     String.valueOf(request.getParameter("index")));
         }
-        deletion.deleteMatches(searchRequest);
-        if (refreshes) {
-            service.refreshShards(deletion.changedShards).join();
-        }
+        try {
+deletion.deleteMatches(searchRequest);
+if (refreshes) { service.refreshShards(deletion.changedShards).join(); }
+} catch (StoreException | CompletionException failure) {
+StoreException cause = StoreException.from(failure);
+if (deletion.correctStatus(cause.getStatus()) == cause.getStatus()) { throw failure; }
+throw StoreException.ofUnavailableShard("failed after deleted=" + deletion.deletedCount + " documents: " + cause.getReason());
+}
         return deletion.createResponse();
     }
 
@@ -191,7 +196,10 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
             }
         }
 
-        RestResponse createResponse() {
+        /** A 429 promises that the request had no effect. */
+int correctStatus(int status) { return status == 429 && deletedCount > 0 ? 503 : status; }
+
+RestResponse createResponse() {
             ObjectNode response = Json.MAPPER
                     .createObjectNode()
                     .put("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
@@ -207,7 +215,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
             response.putObject("retries").put("bulk", 0).put("search", 0);
             return RestResponse.ofJson(
                     failures.valueStream()
-                            .mapToInt(failure -> failure.path("status").asInt())
+                            .mapToInt(failure -> correctStatus(failure.path("status").asInt()))
                             .max()
                             .orElse(200),
                     response.set("failures", failures));

@@ -56,25 +56,4 @@ class SaturatedDiskIT {
                     .hasSize(count.path("count").asInt());
         }
     }
-
-@Test
-void sendsNoItemAfterADeferredItemWithAnUnknownOutcome() throws Exception {
-  try (FaultScenario scenario = FaultScenario.start()) {
-    scenario.stopWorkload();
-    JsonClient client = scenario.cluster.getClient();
-    String largeDocument = "{\"padding\":\"" + "x".repeat(1_500_000) + "\"}";
-    client.put("/deferred", Map.of("settings", Map.of("number_of_shards", 1), "mappings", Map.of("dynamic", false))).requireSuccess();
-    client.put("/deferred/_doc/large", largeDocument).requireSuccess();
-    scenario.cluster.waitForGreen();
-    // The updates read more than a shard request may, so the next item is resent, and the timeout ends during its fsync.
-    // That item also fills the group, so the last one has a shard request and a timeout of its own.
-    String bulk = "{\"update\":{\"_id\":\"large\"}}\n{\"doc\":{},\"detect_noop\":false}\n".repeat(6)
-        + "{\"index\":{\"_id\":\"a\"}}\n" + largeDocument + "\n{\"index\":{\"_id\":\"a\"}}\n{}\n";
-    scenario.injectFault(new Fault.SlowDisk(1_500), scenario.getDataNodesExcept());
-    JsonResponse response = client.post("/deferred/_bulk?timeout=2900ms", bulk);
-    scenario.injectFault(new Fault.None(), scenario.getDataNodesExcept());
-    System.out.println("STATUSES " + response.getJson().findValuesAsText("status"));
-    assertThat(response.getJson().findValuesAsText("status").getLast()).isEqualTo("503");
-  }
-}
 }

@@ -1,5 +1,4 @@
 package io.seqstore.node.snapshot;
-import java.util.Comparator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -23,6 +22,7 @@ import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -256,18 +256,20 @@ public record RestorePlan(
     }
 
     private static boolean precedesWriteIndex(ClusterMetadata metadata, String indexName) {
-IndexGroup stream = IndexGroup.ENTRIES.findValue(metadata, IndexNames.getResourceName(indexName));
-if (stream == null || !stream.isDataStream()) { return false; }
-String writeIndexName = stream.members().getLast().indexName();
-return !hasRolledOver(metadata, writeIndexName) || indexName.compareTo(writeIndexName) < 0;
-}
+        IndexGroup stream = IndexGroup.ENTRIES.findValue(metadata, IndexNames.getResourceName(indexName));
+        if (stream == null || !stream.isDataStream()) {
+            return false;
+        }
+        String writeIndexName = stream.members().getLast().indexName();
+        return !hasRolledOver(metadata, writeIndexName) || indexName.compareTo(writeIndexName) < 0;
+    }
 
-/** Such an index is the write index of its stream only because it was restored without its successors. */
-private static boolean hasRolledOver(ClusterMetadata metadata, String indexName) {
-return metadata.getIndex(indexName).settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0;
-}
+    /** Such an index is the write index of its stream only because it was restored without its successors. */
+    private static boolean hasRolledOver(ClusterMetadata metadata, String indexName) {
+        return metadata.getIndex(indexName).settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0;
+    }
 
-/** A renamed index joins no group, where it would duplicate the documents of the original. */
+    /** A renamed index joins no group, where it would duplicate the documents of the original. */
     private List<IndexGroup.Member> selectMembers(IndexGroup group) {
         return group.members().stream()
                 .filter(member -> member.indexName().equals(targetNames.get(member.indexName())))
@@ -284,10 +286,10 @@ return metadata.getIndex(indexName).settings().get(LifecyclePolicy.ROLLOVER_DATE
                 }
                 members.removeAll(existing.members());
                 members.addAll(existing.members());
-String writeIndexName = members.getLast().indexName();
-// The name of a backing index has its creation date and its generation.
-members.subList(0, members.size() - (hasRolledOver(planner.getMetadata(), writeIndexName) ? 0 : 1))
-.sort(Comparator.comparing(IndexGroup.Member::indexName));
+                String writeIndexName = members.getLast().indexName();
+                // The name of a backing index has its creation date and its generation.
+                members.subList(0, members.size() - (hasRolledOver(planner.getMetadata(), writeIndexName) ? 0 : 1))
+                        .sort(Comparator.comparing(IndexGroup.Member::indexName));
             }
             planner.addChange(new MetadataChange.RequireIndexAbsent(name));
             planner.addChange(

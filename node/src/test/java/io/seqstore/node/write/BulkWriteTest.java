@@ -20,14 +20,16 @@ class BulkWriteTest {
     @Test
     void sendsNoGroupAfterDeferredItemsWithAnUnknownOutcome() {
         StoreException timeout = StoreException.ofUnavailableShard("timed out, outcome unknown");
-        assertThat(stopsLaterGroups(ShardResponse.ofFailure(SHARD_ID, REQUEST_ID, 1, timeout))).isTrue();
+        assertThat(stopsLaterGroups(ShardResponse.ofFailure(SHARD_ID, REQUEST_ID, 1, timeout)))
+                .isTrue();
         assertThat(stopsLaterGroups(createResponse(1))).isFalse();
     }
 
     private static boolean stopsLaterGroups(ShardResponse resent) {
         ShardResponse first = createResponse(2);
         first.results().setFailure(1, StoreException.ofOverload("deferred"));
-        ItemGroup group = new ItemGroup(new IndexMetadata(1, "logs", 0, new IndexSettings(Map.of()), List.of()), 0, () -> false);
+        ItemGroup group = new ItemGroup(
+                new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of()), 0, () -> false);
         group.setResponse(DeferredItems.findIn(first).mergeResponse(resent));
         BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
         failedShards.recordResponse(group);

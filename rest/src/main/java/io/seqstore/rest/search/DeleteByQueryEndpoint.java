@@ -1,5 +1,4 @@
 package io.seqstore.rest.search;
-import java.util.concurrent.CompletionException;
 
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +35,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -93,13 +93,18 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                     String.valueOf(request.getParameter("index")));
         }
         try {
-deletion.deleteMatches(searchRequest);
-if (refreshes) { service.refreshShards(deletion.changedShards).join(); }
-} catch (StoreException | CompletionException failure) {
-StoreException cause = StoreException.from(failure);
-if (deletion.correctStatus(cause.getStatus()) == cause.getStatus()) { throw failure; }
-throw StoreException.ofUnavailableShard("failed after deleted=" + deletion.deletedCount + " documents: " + cause.getReason());
-}
+            deletion.deleteMatches(searchRequest);
+            if (refreshes) {
+                service.refreshShards(deletion.changedShards).join();
+            }
+        } catch (StoreException | CompletionException failure) {
+            StoreException cause = StoreException.from(failure);
+            if (deletion.correctStatus(cause.getStatus()) == cause.getStatus()) {
+                throw failure;
+            }
+            throw StoreException.ofUnavailableShard(
+                    "failed after deleted=" + deletion.deletedCount + " documents: " + cause.getReason());
+        }
         return deletion.createResponse();
     }
 
@@ -197,9 +202,11 @@ throw StoreException.ofUnavailableShard("failed after deleted=" + deletion.delet
         }
 
         /** A 429 promises that the request had no effect. */
-int correctStatus(int status) { return status == 429 && deletedCount > 0 ? 503 : status; }
+        int correctStatus(int status) {
+            return status == 429 && deletedCount > 0 ? 503 : status;
+        }
 
-RestResponse createResponse() {
+        RestResponse createResponse() {
             ObjectNode response = Json.MAPPER
                     .createObjectNode()
                     .put("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
@@ -215,7 +222,8 @@ RestResponse createResponse() {
             response.putObject("retries").put("bulk", 0).put("search", 0);
             return RestResponse.ofJson(
                     failures.valueStream()
-                            .mapToInt(failure -> correctStatus(failure.path("status").asInt()))
+                            .mapToInt(failure ->
+                                    correctStatus(failure.path("status").asInt()))
                             .max()
                             .orElse(200),
                     response.set("failures", failures));

@@ -36,10 +36,16 @@ class FloodStageIT {
             waitUntil("writes are refused", () -> writeDocument(client).status() == 429);
             assertThat(writeDocument(client).text()).contains(others[0], "flood-stage", "retained_history_bytes=");
             assertThat(getHealth(client)).isEqualTo("red");
-String bulk = "{\"index\":{\"_id\":\"1\"}}\n{}\n";
-assertThat(client.post("/created-at-flood-stage/_bulk", bulk).status()).isEqualTo(429);
-JsonClient bulkHelper = client.withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp");
-assertThat(bulkHelper.post("/created-at-flood-stage/_bulk", bulk).requireSuccess().findValuesAsText("status")).containsExactly("429");
+            String bulk = "{\"index\":{\"_id\":\"1\"}}\n{}\n";
+            assertThat(client.post("/created-at-flood-stage/_bulk", bulk).status())
+                    .isEqualTo(429);
+            JsonClient bulkHelper =
+                    client.withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp");
+            assertThat(bulkHelper
+                            .post("/created-at-flood-stage/_bulk", bulk)
+                            .requireSuccess()
+                            .findValuesAsText("status"))
+                    .containsExactly("429");
 
             scenario.injectFault(new Fault.None(), first);
             scenario.waitUntilOutOfSync(others[0], others[1]);

@@ -244,22 +244,29 @@ class RestoreIT {
     }
 
     @Test
-void ordersGenerationsThatAreRestoredOneAtATime() {
-  client.put("/_data_stream/logs-app-default", null).requireSuccess();
-  for (int count = 0; count < 2; count++) { client.post("/logs-app-default/_rollover").requireSuccess(); }
-  client.put("/logs-app-default/_create/1", "{}").requireSuccess();
-  List<String> names = createSnapshot("stream", "logs-app-default").stream().sorted().toList();
-  for (List<Integer> order : List.of(List.of(0, 1, 2), List.of(2, 0, 1))) {
-    client.delete("/_data_stream/logs-app-default").requireSuccess();
-    order.forEach(index -> restoreSnapshot("stream", Map.of("indices", names.get(index))).requireSuccess());
+    void ordersGenerationsThatAreRestoredOneAtATime() {
+        client.put("/_data_stream/logs-app-default", null).requireSuccess();
+        for (int count = 0; count < 2; count++) {
+            client.post("/logs-app-default/_rollover").requireSuccess();
+        }
+        client.put("/logs-app-default/_create/1", "{}").requireSuccess();
+        List<String> names =
+                createSnapshot("stream", "logs-app-default").stream().sorted().toList();
+        for (List<Integer> order : List.of(List.of(0, 1, 2), List.of(2, 0, 1))) {
+            client.delete("/_data_stream/logs-app-default").requireSuccess();
+            order.forEach(index -> restoreSnapshot("stream", Map.of("indices", names.get(index)))
+                    .requireSuccess());
 
-    assertThat(client.get("/_data_stream/logs-app-default").requireSuccess().findValuesAsText("index_name")).isEqualTo(names);
-    assertThat(client.put("/logs-app-default/_create/1", "{}").status()).isEqualTo(409);
-    client.post("/logs-app-default/_rollover").requireSuccess();
-  }
-}
+            assertThat(client.get("/_data_stream/logs-app-default")
+                            .requireSuccess()
+                            .findValuesAsText("index_name"))
+                    .isEqualTo(names);
+            assertThat(client.put("/logs-app-default/_create/1", "{}").status()).isEqualTo(409);
+            client.post("/logs-app-default/_rollover").requireSuccess();
+        }
+    }
 
-private List<String> createSnapshot(String name, String indices) {
+    private List<String> createSnapshot(String name, String indices) {
         return client.put(REPOSITORY + "/" + name + WAIT, Map.of("indices", indices))
                 .requireSuccess()
                 .at("/snapshot/indices")

@@ -50,7 +50,8 @@ class CatalogTest {
     static void startCluster(@TempDir Path directory) throws Exception {
         cluster = new InProcessCluster(directory, Map.of());
         node = cluster.getNodes().getFirst();
-        catalog = new Catalog(node.getSettings(), node.getController(), node.getTransport());
+        catalog = new Catalog(
+                node.getSettings().withValue("cluster.controllers", ""), node.getController(), node.getTransport());
         for (Node peer : cluster.getNodes().subList(1, 3)) {
             peer.getTransport().registerHandler(WAIT_FOR_VERSION_MESSAGE, message -> {
                 ClusterMetadata metadata = node.getMetadata();
@@ -74,6 +75,16 @@ class CatalogTest {
     void resetPeers() {
         isConfirmedByPeers = _ -> true;
         peerClockOffsetMillis = 0;
+    }
+
+    @Test
+    void givesReplicasOnceNodesHaveJoinedAnUnconfiguredNode() {
+        ClusterMetadata committed = catalog.commitPlan(planner -> planner.createDataStream("logs-joined-default"));
+
+        assertThat(Catalog.findWriteIndex(committed, "logs-joined-default")
+                        .settings()
+                        .getReplicaCount())
+                .isEqualTo(2);
     }
 
     @Test

@@ -89,7 +89,7 @@ public final class Server implements AutoCloseable {
         HttpLimits limits = HttpLimits.from(settings);
         services = new HttpServices(
                 new Router(),
-                requireMembership(security.createRequestFilter(node::getMetadata)),
+                requireMembership(security.createRequestFilter(catalog.getMetadataAccess())),
                 limits,
                 RequestResources.createForWrites(limits, processorCount),
                 RequestResources.createForReads(limits, processorCount),

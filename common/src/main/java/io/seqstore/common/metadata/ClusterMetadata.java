@@ -1,5 +1,6 @@
 package io.seqstore.common.metadata;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
@@ -24,6 +25,7 @@ public final class ClusterMetadata {
     private final long version;
     private final String clusterUuid;
     private final long recordChecksum;
+    private final long recordBytes;
     private final TreePMap<String, NodeMetadata> nodes;
     private final TreePMap<Long, IndexMetadata> indicesById;
     private final TreePMap<String, IndexMetadata> indicesByName;
@@ -34,6 +36,7 @@ public final class ClusterMetadata {
         version = 0;
         clusterUuid = "";
         recordChecksum = 0;
+        recordBytes = 0;
         nodes = TreePMap.empty();
         indicesById = TreePMap.empty();
         indicesByName = TreePMap.empty();
@@ -87,6 +90,7 @@ public final class ClusterMetadata {
                 MetadataEntry::writeTo,
                 checksum);
         recordChecksum = checksum.getValue();
+        recordBytes = base.recordBytes + checksum.getAddedBytes();
     }
 
     public long getVersion() {
@@ -99,6 +103,16 @@ public final class ClusterMetadata {
      */
     public long getChecksum() {
         return recordChecksum + (version << 32) + clusterUuid.hashCode();
+    }
+
+    /** Returns the encoded size of all records, each with its own mappings. */
+    public long getRecordBytes() {
+        return recordBytes;
+    }
+
+    /** Returns {@link MetadataDelta#sharesMappings} for a delta that leads to this version. */
+    public boolean sharesMappings() {
+        return FeatureLevels.getClusterLevel(this) >= Release.FEATURE_LEVEL_0_3_0;
     }
 
     public String getClusterUuid() {
@@ -237,7 +251,8 @@ public final class ClusterMetadata {
                 findDeleted(base.indicesById, indicesById),
                 findChanged(base.shards, shards),
                 findChanged(base.entries, entries),
-                findDeleted(base.entries, entries));
+                findDeleted(base.entries, entries),
+                sharesMappings());
     }
 
     private static <T> T requireFound(@Nullable T value, Object key) {

@@ -36,26 +36,30 @@ public record IndexMetadata(
         return mappings.getLast().mappingJson();
     }
 
-    public static IndexMetadata readFrom(WireReader reader) {
-        return reader.readRecord(IndexMetadata::readFields);
+    static IndexMetadata readFrom(WireReader reader, MappingCodec mappingCodec) {
+        return reader.readRecord(fields -> readFields(fields, mappingCodec));
     }
 
-    private static IndexMetadata readFields(WireReader reader) {
+    private static IndexMetadata readFields(WireReader reader, MappingCodec mappingCodec) {
         return new IndexMetadata(
                 reader.readVarLong(),
                 reader.readString(),
                 reader.readVarLong(),
                 IndexSettings.readFrom(reader),
-                reader.readList(MappingVersion::readFrom));
+                reader.readList(mappingCodec::readVersion));
     }
 
     public void writeTo(WireWriter writer) {
-        writer.writeRecord(this::writeFields);
+        writeTo(writer, new MappingCodec(false));
     }
 
-    private void writeFields(WireWriter writer) {
+    void writeTo(WireWriter writer, MappingCodec mappingCodec) {
+        writer.writeRecord(fields -> writeFields(fields, mappingCodec));
+    }
+
+    private void writeFields(WireWriter writer, MappingCodec mappingCodec) {
         writer.writeVarLong(indexId).writeString(name).writeVarLong(creationTimeMillis);
         settings.writeTo(writer);
-        writer.writeCollection(mappings, MappingVersion::writeTo);
+        writer.writeCollection(mappings, mappingCodec::writeVersion);
     }
 }

@@ -128,6 +128,12 @@ public final class IndexSettings {
         return this;
     }
 
+    public static boolean isKnownKey(String key) {
+        return ALL.stream().anyMatch(setting -> setting.key().equals(key))
+                || STORED_KEYS.matcher(key).matches()
+                || UNSUPPORTED_KEYS.matcher(key).matches();
+    }
+
     public static String normalizeKey(String key) {
         return key.startsWith(PREFIX) ? key : PREFIX + key;
     }

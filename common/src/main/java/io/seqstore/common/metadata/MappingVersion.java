@@ -1,8 +1,5 @@
 package io.seqstore.common.metadata;
 
-import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
-
 /**
  * Everything changeable that decides how a document is indexed. Each batch names a version, so all copies apply the same.
  *
@@ -16,21 +13,5 @@ public record MappingVersion(String mappingJson, int fieldLimit) {
 
     public static MappingVersion of(String mappingJson, IndexSettings settings) {
         return new MappingVersion(mappingJson, settings.get(IndexSettings.TOTAL_FIELDS_LIMIT));
-    }
-
-    static MappingVersion readFrom(WireReader reader) {
-        return reader.readRecord(MappingVersion::readFields);
-    }
-
-    private static MappingVersion readFields(WireReader reader) {
-        return new MappingVersion(reader.readString(), reader.readVarInt());
-    }
-
-    void writeTo(WireWriter writer) {
-        writer.writeRecord(this::writeFields);
-    }
-
-    private void writeFields(WireWriter writer) {
-        writer.writeString(mappingJson).writeVarInt(fieldLimit);
     }
 }

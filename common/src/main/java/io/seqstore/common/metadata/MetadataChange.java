@@ -1,6 +1,7 @@
 package io.seqstore.common.metadata;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
@@ -12,6 +13,16 @@ import java.util.Map;
  */
 public sealed interface MetadataChange {
     String CONFLICT_TYPE = "metadata_version_conflict_exception";
+
+    int MAX_TRANSACTION_BYTES = 4 << 20;
+
+    /** Throws a status 400 error, so that a plan stops before it has built what no controller would accept. */
+    static void checkTransactionSize(long plannedBytes) {
+        if (plannedBytes > MAX_TRANSACTION_BYTES) {
+            throw StoreException.ofIllegalArgument("a metadata change of at least " + plannedBytes
+                    + " bytes exceeds the limit of " + MAX_TRANSACTION_BYTES);
+        }
+    }
 
     /** Writes the tag, then the fields. */
     void writeFields(WireWriter writer);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordChecksum {
     private final WireWriter buffer = new WireWriter();
     private long sum;
+    private long addedBytes;
 
     public RecordChecksum(long initialValue) {
         sum = initialValue;
@@ -19,7 +20,15 @@ public final class RecordChecksum {
 
     /** Either record is null if it does not exist. */
     public <V> void replaceRecord(@Nullable V previous, @Nullable V updated, BiConsumer<V, WireWriter> encoder) {
-        sum += computeCrc(updated, encoder) - computeCrc(previous, encoder);
+        sum += computeCrc(updated, encoder);
+        addedBytes += buffer.getLength();
+        sum -= computeCrc(previous, encoder);
+        addedBytes -= buffer.getLength();
+    }
+
+    /** Returns by how much the replacements have changed the encoded size of the records. */
+    long getAddedBytes() {
+        return addedBytes;
     }
 
     public long getValue() {
@@ -27,10 +36,10 @@ public final class RecordChecksum {
     }
 
     private <V> long computeCrc(@Nullable V record, BiConsumer<V, WireWriter> encoder) {
+        buffer.clear();
         if (record == null) {
             return 0;
         }
-        buffer.clear();
         encoder.accept(record, buffer);
         return Integer.toUnsignedLong(Checksums.computeCrc32c(buffer.getBuffer(), 0, buffer.getLength()));
     }

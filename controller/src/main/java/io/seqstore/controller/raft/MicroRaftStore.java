@@ -184,7 +184,8 @@ final class MicroRaftStore implements RaftStore {
         if (chunks.size() < chunk.getSnapshotChunkCount()) {
             return;
         }
-        WireWriter state = new WireWriter();
+        WireWriter state = new WireWriter(
+                chunks.values().stream().mapToInt(bytes -> bytes.length).sum());
         chunks.values().forEach(bytes -> state.writeRawBytes(bytes, 0, bytes.length));
         pendingChunks.remove(chunk.getIndex());
         int coveredCount = getEntryTerm(chunk.getIndex()) == chunk.getTerm()
@@ -194,7 +195,7 @@ final class MicroRaftStore implements RaftStore {
         snapshot = new RaftLog.Snapshot(
                 new EntryId(chunk.getTerm(), chunk.getIndex()),
                 Voter.toAddresses(chunk.getGroupMembersView().getVotingMembers()),
-                state.toByteArray());
+                state.getBuffer());
         rewriteLog(directory.getState());
     }
 

@@ -50,12 +50,15 @@ final class RaftLogFormat {
             ControllerMembership.writeVoters(snapshot.lastEntry().writeTo(writer), snapshot.voters())
                     .writeByteArray(snapshot.state());
         });
-        WireWriter file = new WireWriter().writeInt(block.length).writeRawBytes(block, 0, block.length);
+        List<byte[]> parts = new ArrayList<>(List.of(block));
         for (int position = 0; position < log.entries().size(); position++) {
-            byte[] frame = encodeFrame(log, position, position + 1);
-            file.writeRawBytes(frame, 0, frame.length);
+            parts.add(encodeFrame(log, position, position + 1));
         }
-        return file.toByteArray();
+        WireWriter file = new WireWriter(Integer.BYTES
+                        + parts.stream().mapToInt(part -> part.length).sum())
+                .writeInt(block.length);
+        parts.forEach(part -> file.writeRawBytes(part, 0, part.length));
+        return file.getBuffer();
     }
 
     /** Returns the frame that keeps the first {@code start} entries and appends those up to {@code end}. */

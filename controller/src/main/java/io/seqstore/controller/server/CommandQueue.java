@@ -1,6 +1,7 @@
 package io.seqstore.controller.server;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.raft.Raft;
@@ -22,7 +23,7 @@ import java.util.function.LongSupplier;
  */
 final class CommandQueue {
     private static final int MAX_QUEUED_BYTES = 32 << 20;
-    private static final int MAX_BATCH_BYTES = 4 << 20;
+    private static final int MAX_BATCH_BYTES = MetadataChange.MAX_TRANSACTION_BYTES;
 
     private record Submission(List<Command> commands, int byteCount, CompletableFuture<WireWriter> response) {}
 

@@ -190,7 +190,8 @@ final class MetadataEditor {
                 findAbsent(editedIndices, working::findIndex),
                 findPresent(editedShards, working::findShard),
                 findPresent(editedEntries, this::findEntry),
-                findAbsent(editedEntries, this::findEntry));
+                findAbsent(editedEntries, this::findEntry),
+                working.sharesMappings());
         committed = working;
         editedNodes.clear();
         editedIndices.clear();

@@ -52,6 +52,7 @@ final class TransactionExecutor {
                 metadata = metadata.applyDelta(edits.getLast());
             }
         }
+        MetadataSizeLimit.DEFAULT.checkTransaction(editor.getMetadata(), metadata, transaction.changes());
         edits.forEach(editor::applyEdit);
         commitVersionsByTransactionId.put(transaction.transactionId(), editor.getNextVersion());
         Map<Long, Long> commitVersions = commitVersionsByTransactionId.getReadOnlyView();

@@ -28,7 +28,7 @@ public final class Catalog {
     private final MetadataAccess metadataAccess;
     private final AliasMoves aliasMoves;
     private final DeletionFence deletionFence;
-    private final IndexDefinition defaults;
+    private final boolean isUnconfigured;
     private final Map<Creation, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
 
     private record Creation(String name, CommitGuard guard) {}
@@ -40,14 +40,19 @@ public final class Catalog {
         metadataAccess = new MetadataAccess(controller, transport);
         aliasMoves = new AliasMoves(metadataAccess);
         deletionFence = new DeletionFence(metadataAccess);
-        defaults = settings.get(NodeSettings.CLUSTER_CONTROLLERS).isEmpty()
-                ? IndexDefinition.EMPTY.withSetting(IndexSettings.NUMBER_OF_REPLICAS.key(), 0)
-                : IndexDefinition.EMPTY;
+        isUnconfigured = settings.get(NodeSettings.CLUSTER_CONTROLLERS).isEmpty();
     }
 
     /** Returns the index settings whose default in this cluster differs from that in {@link IndexSettings}. */
     public Map<String, String> getDefaultSettings() {
-        return defaults.settings();
+        return getDefaults(metadataAccess.getMetadata()).settings();
+    }
+
+    /** Other nodes can join a node that has no {@code cluster.controllers}. */
+    private IndexDefinition getDefaults(ClusterMetadata metadata) {
+        return isUnconfigured && metadata.getNodes().size() <= 1
+                ? IndexDefinition.EMPTY.withSetting(IndexSettings.NUMBER_OF_REPLICAS.key(), 0)
+                : IndexDefinition.EMPTY;
     }
 
     public MetadataAccess getMetadataAccess() {
@@ -133,7 +138,7 @@ public final class Catalog {
         Supplier<ClockSample> clockSampler =
                 () -> clocks.updateAndGet(sample -> sample != null ? sample : metadataAccess.sampleClocks());
         ClusterMetadata committed = metadataAccess.commitChanges(metadata -> {
-            IndexPlanner planner = new IndexPlanner(metadata, defaults, clockSampler);
+            IndexPlanner planner = new IndexPlanner(metadata, getDefaults(metadata), clockSampler);
             plan.accept(planner);
             List<MetadataChange> changes = planner.buildTransaction();
             Map<String, AliasMoves.Move> moves = planner.listAliasMoves();

@@ -1,6 +1,7 @@
 package io.seqstore.node.catalog;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.Json;
@@ -19,8 +20,9 @@ public final class EntryType<T> {
 
     public EntryType(String kind, Class<T> valueClass) {
         this.kind = kind;
-        parsedValues = Caffeine.newBuilder()
-                .weakKeys()
+        Caffeine<Object, Object> cache = Caffeine.newBuilder().weakKeys();
+        // A JSON tree takes many times the heap of its text, which is all that the limit on the metadata counts.
+        parsedValues = (valueClass == JsonNode.class ? cache.softValues() : cache)
                 .build(entry -> Json.MAPPER
                         .readerFor(valueClass)
                         .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

@@ -1,5 +1,7 @@
 package io.seqstore.node.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -26,6 +28,8 @@ public final class IndexPlanner {
     /** The name before date math was resolved, from which a rollover derives the next name. */
     public static final String PROVIDED_NAME_KEY = "index.lifecycle.provided_name";
 
+    private static final long MIN_MEMBER_BYTES = "{\"indexName\":\"\"}".length();
+
     /** Dynamic mapping would make a timestamp in epoch milliseconds a long, which no date query matches. */
     private static final IndexDefinition DATA_STREAM_DEFAULTS = new IndexDefinition(
             Map.of(), List.of(Mapping.EMPTY.toJson(List.of(FieldCatalog.createField("@timestamp", "date")))), Map.of());
@@ -38,6 +42,7 @@ public final class IndexPlanner {
     private final Set<String> deletedIndexNames = new HashSet<>();
     private final Set<String> addedAliases = new HashSet<>();
     private final Set<String> rolledOverAliases = new HashSet<>();
+    private long addedMemberBytes;
 
     IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults, Supplier<ClockSample> clockSampler) {
         this.clockSampler = clockSampler;
@@ -170,6 +175,10 @@ public final class IndexPlanner {
         if (deletedIndexNames.contains(indexName)) {
             throw StoreException.ofIndexNotFound(indexName);
         }
+        addedMemberBytes += MIN_MEMBER_BYTES
+                + indexName.length()
+                + requireNonNullElse(options.filterJson(), "").length();
+        MetadataChange.checkTransactionSize(addedMemberBytes);
         addedAliases.add(alias);
         editedGroups.put(
                 alias,
@@ -177,19 +186,19 @@ public final class IndexPlanner {
                         .withMember(new IndexGroup.Member(indexName, options.isWriteIndex(), options.filterJson())));
     }
 
-    /** Returns whether the index had an alias that the name list {@code aliasPatterns} selects. */
-    public boolean removeAliases(List<String> aliasPatterns, String indexName) {
-        boolean isRemoved = false;
+    /** Removes and returns the aliases of the index that the name list {@code aliasPatterns} selects. */
+    public List<String> removeAliases(List<String> aliasPatterns, String indexName) {
+        List<String> removedAliases = new ArrayList<>();
         for (String alias : IndexGroup.ENTRIES.getValues(metadata).keySet()) {
             IndexGroup group = getGroup(alias);
             if (!group.isDataStream()
                     && Wildcards.isSelected(aliasPatterns, alias)
                     && group.findMember(indexName) != null) {
                 editedGroups.put(alias, group.withoutMember(indexName));
-                isRemoved = true;
+                removedAliases.add(alias);
             }
         }
-        return isRemoved;
+        return removedAliases;
     }
 
     /** Makes {@code successorName} the write index of an alias. Without {@code is_write_index}, its predecessor leaves the alias. */

@@ -36,7 +36,7 @@ public record LifecyclePolicy(
     /** Set while the start or rollover date comes from one clock alone. The age starts again once a second clock answers. */
     public static final String UNCONFIRMED_DATE_KEY = "index.lifecycle.unconfirmed_date";
 
-    static final Setting<Boolean> SKIP = Setting.ofBoolean("index.lifecycle.skip", false);
+    public static final Setting<Boolean> SKIP = Setting.ofBoolean("index.lifecycle.skip", false);
 
     /** The policy of the built-in data stream template, until a client stores one of this name. */
     static final String BUILT_IN_NAME = "logs";

@@ -34,7 +34,6 @@ public final class LifecycleService implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LifecycleService.class);
     static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
     private static final int CONCURRENT_STEP_COUNT = 16;
-    private static final Duration SHARD_START_TIMEOUT = Duration.ofSeconds(30);
 
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("lifecycle").factory());
@@ -122,15 +121,7 @@ public final class LifecycleService implements AutoCloseable {
         String groupName = findWrittenGroup(metadata, index);
         if (groupName != null && conditions != null) {
             RolloverService.Result result = rolloverService.rollOverIndex(
-                    new RolloverService.Request(
-                            groupName,
-                            null,
-                            IndexDefinition.EMPTY,
-                            conditions.withDefaultMinimum(),
-                            /* isDryRun= */ false,
-                            /* acceptsDataLoss= */ false,
-                            SHARD_START_TIMEOUT),
-                    name -> true);
+                    RolloverService.Request.ofPolicy(groupName, conditions), name -> true);
             if (result.isRolledOver()) {
                 LOGGER.info("rolled [{}] over to [{}]: {}", groupName, result.newIndexName(), result.conditions());
             }

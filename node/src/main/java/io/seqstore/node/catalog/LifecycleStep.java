@@ -37,7 +37,7 @@ public record LifecycleStep(
             ClusterMetadata metadata, IndexMetadata index, String policyName, long nowMillis) {
         LifecyclePolicy policy = LifecyclePolicy.getPolicy(metadata, index);
         long originMillis = LifecyclePolicy.getAgeOriginMillis(index);
-        boolean isWritten = LifecycleService.findWrittenGroup(metadata, index) != null;
+        String groupName = LifecycleService.findWrittenGroup(metadata, index);
         if (LifecyclePolicy.ENTRIES.findValue(metadata, policyName) == null
                 && !policyName.equals(LifecyclePolicy.BUILT_IN_NAME)) {
             return new LifecycleStep(
@@ -52,8 +52,15 @@ public record LifecycleStep(
                     "ERROR",
                     "policy [" + policyName + "] is invalid and deletes nothing: " + policy.problem());
         }
-        if (isWritten && policy.rollover() != null) {
-            return new LifecycleStep(policyName, originMillis, "hot", "rollover", "check-rollover-ready", null);
+        if (groupName != null && policy.rollover() != null) {
+            String problem = RolloverService.findProblem(metadata, groupName, index);
+            return new LifecycleStep(
+                    policyName,
+                    originMillis,
+                    "hot",
+                    "rollover",
+                    problem == null ? "check-rollover-ready" : "ERROR",
+                    problem);
         }
         if (policy.awaitsRollover(index)) {
             return new LifecycleStep(

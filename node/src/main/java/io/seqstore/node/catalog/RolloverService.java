@@ -31,6 +31,7 @@ public final class RolloverService {
     /** Set on a successor to {@code GROUP/NEW_INDEX_NAME/BODY_DIGEST} of the request that created it. It stays after the switch. */
     public static final String REQUEST_KEY = "index.lifecycle.rollover_request";
 
+    private static final Duration POLICY_SHARD_START_TIMEOUT = Duration.ofSeconds(30);
     private static final Logger LOGGER = LoggerFactory.getLogger(RolloverService.class);
 
     private final Catalog catalog;
@@ -45,6 +46,17 @@ public final class RolloverService {
             boolean isDryRun,
             boolean acceptsDataLoss,
             Duration timeout) {
+        static Request ofPolicy(String groupName, RolloverConditions conditions) {
+            return new Request(
+                    groupName,
+                    null,
+                    IndexDefinition.EMPTY,
+                    conditions.withDefaultMinimum(),
+                    /* isDryRun= */ false,
+                    /* acceptsDataLoss= */ false,
+                    POLICY_SHARD_START_TIMEOUT);
+        }
+
         private String formatTargetKey() {
             return groupName + "/" + requireNonNullElse(newIndexName, "") + "/";
         }
@@ -87,12 +99,7 @@ public final class RolloverService {
             throw StoreException.ofIllegalArgument(
                     "rollover target [" + request.groupName + "] is not an alias or data stream");
         }
-        // This plan is never committed, so its dates do not matter.
-        String plannedName = planSuccessor(
-                new IndexPlanner(metadata, IndexDefinition.EMPTY, () -> new ClockSample(0, 0, true, System.nanoTime())),
-                request,
-                source,
-                isAllowed);
+        String plannedName = previewSuccessor(metadata, request, source, isAllowed);
         RolloverConditions.Evaluation evaluation = request.conditions.evaluateIndex(
                 FaultPoints.getWallClockMillis() - source.creationTimeMillis(),
                 admin.getCopyStatistics(List.of(source)).join());
@@ -111,6 +118,27 @@ public final class RolloverService {
         }
         catalog.commitPlan(planner -> planSwitch(planner, request, source, successorName), request.acceptsDataLoss);
         return new Result(source.name(), successorName, true, evaluation.results());
+    }
+
+    /** Returns why a policy cannot create the successor of {@code source}, the write index of {@code groupName}, or null. */
+    static @Nullable String findProblem(ClusterMetadata metadata, String groupName, IndexMetadata source) {
+        try {
+            previewSuccessor(
+                    metadata, Request.ofPolicy(groupName, new RolloverConditions(List.of())), source, _ -> true);
+            return null;
+        } catch (StoreException failure) {
+            return failure.getReason();
+        }
+    }
+
+    private static String previewSuccessor(
+            ClusterMetadata metadata, Request request, IndexMetadata source, Predicate<String> isAllowed) {
+        // This plan is never committed, so its dates do not matter.
+        return planSuccessor(
+                new IndexPlanner(metadata, IndexDefinition.EMPTY, () -> new ClockSample(0, 0, true, System.nanoTime())),
+                request,
+                source,
+                isAllowed);
     }
 
     /** Returns whether a rollover of {@code groupName} has created {@code index}. */

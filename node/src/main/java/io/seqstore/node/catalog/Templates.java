@@ -2,6 +2,10 @@ package io.seqstore.node.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -12,6 +16,10 @@ import io.seqstore.search.query.JsonFields;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Composable, component and legacy index templates. Each is stored as its request body. */
 public final class Templates {
@@ -19,6 +27,8 @@ public final class Templates {
     public static final EntryType<JsonNode> COMPONENTS = new EntryType<>("component_template", JsonNode.class);
     public static final EntryType<JsonNode> LEGACY = new EntryType<>("legacy_template", JsonNode.class);
 
+    private static final EntryType<Header> COMPOSABLE_HEADERS = new EntryType<>(COMPOSABLE.getKind(), Header.class);
+    private static final EntryType<Header> LEGACY_HEADERS = new EntryType<>(LEGACY.getKind(), Header.class);
     private static final String BUILT_IN_PATTERN = "logs-*-*";
 
     /** What a template allows its names to be. */
@@ -32,18 +42,42 @@ public final class Templates {
     /** The combined templates that apply to a name. */
     public record Match(String templateName, Target target, IndexDefinition definition) {}
 
+    /**
+     * What selects a composable or legacy template. The whole bodies of all templates may not fit the heap as trees.
+     *
+     * @param priority the {@code order} of a legacy template
+     */
+    public record Header(
+            @JsonProperty("index_patterns") List<String> patterns,
+            @JsonAlias("order") long priority,
+
+            @JsonProperty("composed_of") @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<String> componentNames,
+
+            @JsonProperty("data_stream") @Nullable Object dataStream,
+            @Nullable Object version) {}
+
     private Templates() {}
+
+    /** Returns the legacy templates and then the composable ones, by name. */
+    public static Stream<Map.Entry<String, Header>> listHeaders(ClusterMetadata metadata) {
+        return Stream.of(LEGACY_HEADERS, COMPOSABLE_HEADERS)
+                .flatMap(type -> type.getValues(metadata).entrySet().stream());
+    }
 
     /** Takes the composable template of highest priority, or else all legacy templates, or else the built-in one. */
     public static Match matchTemplates(ClusterMetadata metadata, String name) {
-        List<Map.Entry<String, JsonNode>> composable = listMatches(COMPOSABLE.getValues(metadata), name, "priority");
+        List<Map.Entry<String, Header>> composable = listMatches(COMPOSABLE_HEADERS.getValues(metadata), name);
         if (!composable.isEmpty()) {
-            JsonNode template = composable.getLast().getValue();
-            Target target = template.hasNonNull("data_stream") ? Target.DATA_STREAM : Target.INDEX;
+            String templateName = composable.getLast().getKey();
             return new Match(
-                    composable.getLast().getKey(), target, composeTemplate(template, COMPONENTS.getValues(metadata)));
+                    templateName,
+                    composable.getLast().getValue().dataStream != null ? Target.DATA_STREAM : Target.INDEX,
+                    composeTemplate(
+                            requireNonNull(COMPOSABLE.findValue(metadata, templateName)),
+                            component -> COMPONENTS.findValue(metadata, component)));
         }
-        List<Map.Entry<String, JsonNode>> legacy = listMatches(LEGACY.getValues(metadata), name, "order");
+        List<Map.Entry<String, Header>> legacy = listMatches(LEGACY_HEADERS.getValues(metadata), name);
         if (legacy.isEmpty() && Wildcards.matches(BUILT_IN_PATTERN, name)) {
             return new Match(
                     LifecyclePolicy.BUILT_IN_NAME,
@@ -54,7 +88,8 @@ public final class Templates {
                 "",
                 Target.INDEX,
                 legacy.stream()
-                        .map(entry -> IndexDefinition.readFrom(new JsonFields("template", entry.getValue())))
+                        .map(entry -> IndexDefinition.readFrom(
+                                new JsonFields("template", requireNonNull(LEGACY.findValue(metadata, entry.getKey())))))
                         .reduce(IndexDefinition.EMPTY, IndexDefinition::withOverrides));
     }
 
@@ -71,18 +106,40 @@ public final class Templates {
         fields.getChoice("allow_auto_create", "true");
         fields.ignoreKeys("template", "ignore_missing_component_templates", "version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
-        composeTemplate(body, COMPONENTS.getValues(metadata)).validate(metadata);
-        COMPOSABLE.getValues(metadata).forEach((otherName, other) -> {
+        composeTemplate(body, component -> COMPONENTS.findValue(metadata, component))
+                .validate(metadata);
+        COMPOSABLE_HEADERS.getValues(metadata).forEach((otherName, other) -> {
             if (!otherName.equals(name)
-                    && other.path("priority").asLong() == priority
-                    && readStrings(other, "index_patterns").stream()
+                    && other.priority == priority
+                    && other.patterns.stream()
                             .anyMatch(otherPattern ->
                                     patterns.stream().anyMatch(pattern -> haveCommonMatch(pattern, otherPattern)))) {
                 throw StoreException.ofIllegalArgument("index template [" + name + "] has index_patterns=" + patterns
                         + " that overlap template [" + otherName + "] with the same priority=" + priority);
             }
         });
+        rejectDetachedDataStreams(
+                metadata, name, new Header(patterns, priority, List.of(), fields.getNode("data_stream"), null));
         return body;
+    }
+
+    private static void rejectDetachedDataStreams(ClusterMetadata metadata, String name, Header header) {
+        Map<String, Header> before = COMPOSABLE_HEADERS.getValues(metadata);
+        Map<String, Header> after = new TreeMap<>(before);
+        after.put(name, header);
+        IndexGroup.ENTRIES.getValues(metadata).forEach((groupName, group) -> {
+            if (group.isDataStream()
+                    && hasDataStreamTemplate(before, groupName)
+                    && !hasDataStreamTemplate(after, groupName)) {
+                throw StoreException.ofIllegalArgument("index template [" + name + "] would leave data stream ["
+                        + groupName + "] without a template with [data_stream]");
+            }
+        });
+    }
+
+    private static boolean hasDataStreamTemplate(Map<String, Header> templates, String name) {
+        List<Map.Entry<String, Header>> matches = listMatches(templates, name);
+        return !matches.isEmpty() && matches.getLast().getValue().dataStream != null;
     }
 
     /** Validates a component template, alone and in the templates that use it, and returns the JSON to store. */
@@ -91,8 +148,8 @@ public final class Templates {
         IndexDefinition.parse("template", fields.requireNode("template")).validate(metadata);
         fields.ignoreKeys("version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
-        Map<String, JsonNode> components = COMPONENTS.getValues(metadata);
-        components.put(name, body);
+        Function<String, @Nullable JsonNode> components =
+                component -> component.equals(name) ? body : COMPONENTS.findValue(metadata, component);
         for (String user : listComponentUsers(metadata, name)) {
             composeTemplate(requireNonNull(COMPOSABLE.findValue(metadata, user)), components)
                     .validate(metadata);
@@ -113,8 +170,8 @@ public final class Templates {
     }
 
     public static List<String> listComponentUsers(ClusterMetadata metadata, String componentName) {
-        return COMPOSABLE.getValues(metadata).entrySet().stream()
-                .filter(entry -> readStrings(entry.getValue(), "composed_of").contains(componentName))
+        return COMPOSABLE_HEADERS.getValues(metadata).entrySet().stream()
+                .filter(entry -> entry.getValue().componentNames.contains(componentName))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -127,10 +184,10 @@ public final class Templates {
                 .toList();
     }
 
-    private static IndexDefinition composeTemplate(JsonNode template, Map<String, JsonNode> components) {
+    private static IndexDefinition composeTemplate(JsonNode template, Function<String, @Nullable JsonNode> components) {
         IndexDefinition definition = IndexDefinition.EMPTY;
         for (String componentName : readStrings(template, "composed_of")) {
-            JsonNode component = components.get(componentName);
+            JsonNode component = components.apply(componentName);
             if (component != null) {
                 definition = definition.withOverrides(IndexDefinition.parse("template", component.get("template")));
             } else if (!readStrings(template, "ignore_missing_component_templates")
@@ -144,12 +201,10 @@ public final class Templates {
         return definition.withOverrides(IndexDefinition.parse("template", template.get("template")));
     }
 
-    private static List<Map.Entry<String, JsonNode>> listMatches(
-            Map<String, JsonNode> templates, String name, String orderKey) {
+    private static List<Map.Entry<String, Header>> listMatches(Map<String, Header> templates, String name) {
         return templates.entrySet().stream()
-                .filter(entry -> Wildcards.matchesAny(readStrings(entry.getValue(), "index_patterns"), name))
-                .sorted(Comparator.comparingLong(
-                        entry -> entry.getValue().path(orderKey).asLong()))
+                .filter(entry -> Wildcards.matchesAny(entry.getValue().patterns, name))
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().priority))
                 .toList();
     }
 
@@ -162,7 +217,7 @@ public final class Templates {
         return patterns;
     }
 
-    public static List<String> readStrings(JsonNode template, String key) {
+    private static List<String> readStrings(JsonNode template, String key) {
         return new JsonFields("template", template).getStrings(key);
     }
 

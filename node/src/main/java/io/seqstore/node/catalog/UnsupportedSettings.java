@@ -60,6 +60,16 @@ public final class UnsupportedSettings {
         });
     }
 
+    /** Throws a status 400 error unless {@code key} is a setting, as opposed to an unknown key or a group of settings. */
+    public static void rejectReset(IndexSettings current, String key) {
+        if (!current.getValues().containsKey(key)
+                && (!IndexSettings.isKnownKey(key)
+                        || UNKNOWN_LIFECYCLE_KEY.matcher(key).matches()
+                        || current.getValues().keySet().stream().anyMatch(stored -> stored.startsWith(key + ".")))) {
+            throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
+        }
+    }
+
     static void rejectPolicyActions(JsonNode policy) {
         policy.path("phases")
                 .forEachEntry((phaseName, phase) -> phase.at("/actions/allocate")

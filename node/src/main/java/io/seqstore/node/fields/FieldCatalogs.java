@@ -27,6 +27,7 @@ public final class FieldCatalogs {
     private static final LoadingCache<String, Mapping> MAPPINGS = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_MAPPING_CHARACTERS)
             .weigher((String json, Mapping _) -> json.length())
+            .softValues()
             .executor(Runnable::run)
             .build(Mapping::parse);
 

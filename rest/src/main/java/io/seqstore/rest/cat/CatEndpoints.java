@@ -86,16 +86,13 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
             .addColumn("ip", row -> row.member.transportEndpoint().host())
             .addColumn("node,n", row -> row.member.name());
 
-    private static final CatTable<Map.Entry<String, JsonNode>> TEMPLATES = new CatTable<Map.Entry<String, JsonNode>>()
+    private static final CatTable<Map.Entry<String, Templates.Header>> TEMPLATES = new CatTable<
+                    Map.Entry<String, Templates.Header>>()
             .addColumn("name,n", Map.Entry::getKey)
-            .addColumn("index_patterns,t", row -> Templates.readStrings(row.getValue(), "index_patterns"))
-            .addColumn(
-                    "order,o,p",
-                    row -> row.getValue()
-                            .path("priority")
-                            .asLong(row.getValue().path("order").asLong()))
-            .addColumn("version,v", row -> row.getValue().path("version").numberValue())
-            .addColumn("composed_of,c", row -> Templates.readStrings(row.getValue(), "composed_of"));
+            .addColumn("index_patterns,t", row -> row.getValue().patterns())
+            .addColumn("order,o,p", row -> row.getValue().priority())
+            .addColumn("version,v", row -> row.getValue().version() instanceof Number version ? version : null)
+            .addColumn("composed_of,c", row -> row.getValue().componentNames());
 
     private static final CatTable<NodeMetadata> LEADER = new CatTable<NodeMetadata>()
             .addColumn("id", NodeMetadata::name)
@@ -245,8 +242,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                 catalog.getMetadataAccess().fetchReportMetadata().join();
         return TEMPLATES.renderRows(
                 request,
-                Stream.of(Templates.LEGACY, Templates.COMPOSABLE)
-                        .flatMap(type -> type.getValues(metadata).entrySet().stream())
+                Templates.listHeaders(metadata)
                         .filter(entry -> Wildcards.isSelected(patterns, entry.getKey()))
                         .toList());
     }

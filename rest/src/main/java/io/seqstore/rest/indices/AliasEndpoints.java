@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.AliasOptions;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
@@ -20,6 +21,8 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.search.query.JsonFields;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,7 +60,7 @@ public record AliasEndpoints(Catalog catalog) {
     }
 
     private RestResponse getAliases(RestRequest request) {
-        Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveCurrentIndices(catalog, request);
         String names = request.getParameter("name", "*");
         ObjectNode response = Json.MAPPER.createObjectNode();
         IndexAliases aliases = new IndexAliases(resolved.metadata(), List.of(names.split(",")), request);
@@ -120,8 +123,9 @@ public record AliasEndpoints(Catalog catalog) {
                     .forEach(planner::deleteIndex);
             return true;
         }
-        List<IndexMetadata> indices =
-                IndexParameters.createResolver(planner.getMetadata(), request).resolveIndices(expression);
+        List<IndexMetadata> indices = type.equals("add")
+                ? resolveWithoutAliases(planner.getMetadata(), request, expression)
+                : IndexParameters.createResolver(planner.getMetadata(), request).resolveIndices(expression);
         if (indices.isEmpty()) {
             throw StoreException.ofIndexNotFound(expression);
         }
@@ -139,14 +143,36 @@ public record AliasEndpoints(Catalog catalog) {
         }
         String mustExist = fields.getChoice("must_exist", "", "true", "false");
         fields.rejectUnreadKeys();
-        boolean isRemoved = false;
-        for (IndexMetadata index : indices) {
-            isRemoved |= planner.removeAliases(aliases, index.name());
+        Set<String> removedAliases = new HashSet<>();
+        indices.forEach(index -> removedAliases.addAll(planner.removeAliases(aliases, index.name())));
+        for (String alias : aliases) {
+            if (mustExist.equals("true")
+                    && !alias.startsWith("-")
+                    && removedAliases.stream().noneMatch(removed -> Wildcards.isSelected(List.of(alias), removed))) {
+                throw createMissingAliasError(alias);
+            }
         }
-        if (!isRemoved && mustExist.equals("true")) {
-            throw createMissingAliasError(String.join(",", aliases));
+        return !removedAliases.isEmpty() || mustExist.equals("false");
+    }
+
+    /** An alias would stand for its whole indices, without its filter. So a wildcard skips it, and naming it gets a 400. */
+    private static List<IndexMetadata> resolveWithoutAliases(
+            ClusterMetadata metadata, RestRequest request, String expression) {
+        List<String> parts = Stream.of(expression.split(","))
+                .map(IndexNames::resolveDateMath)
+                .toList();
+        List<String> indexNames = new ArrayList<>();
+        for (String name : IndexParameters.createResolver(metadata, request).resolveNames(expression)) {
+            IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
+            if (group == null) {
+                indexNames.add(name);
+            } else if (group.isDataStream()) {
+                indexNames.addAll(group.listIndexNames());
+            } else if (parts.contains(name)) {
+                throw StoreException.ofIllegalArgument("[" + name + "] is an alias; name its indices instead");
+            }
         }
-        return isRemoved || mustExist.equals("false");
+        return indexNames.stream().map(metadata::getIndex).toList();
     }
 
     private static List<String> requireNames(JsonFields fields, String singularKey, String pluralKey) {

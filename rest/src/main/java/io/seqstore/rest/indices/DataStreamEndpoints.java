@@ -58,7 +58,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
     private RestResponse explainLifecycle(RestRequest request) {
         boolean onlyErrors = request.getBooleanParameter("only_errors", false);
         boolean onlyManaged = request.getBooleanParameter("only_managed", false) || onlyErrors;
-        Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveCurrentIndices(catalog, request);
         long nowMillis = FaultPoints.getWallClockMillis();
         ObjectNode response = Json.MAPPER.createObjectNode();
         ObjectNode indices = response.putObject("indices");
@@ -77,6 +77,9 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
         if (step != null) {
             description
                     .put("policy", step.policyName())
+                    .put(
+                            "skip",
+                            Boolean.parseBoolean(index.settings().getValues().get(LifecyclePolicy.SKIP.key())))
                     .put("index_creation_date_millis", index.creationTimeMillis())
                     .put("lifecycle_date_millis", step.originMillis())
                     .put("age", Math.max(0, nowMillis - step.originMillis()) / 1000 + "s")
@@ -98,8 +101,9 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
         IndexResolver.checkAuthorization(request::isIndexAllowed, name);
         Duration timeout = IndexParameters.getTimeout(request);
         ClusterMetadata metadata = catalog.commitPlan(planner -> planner.createDataStream(name));
-        catalog.waitForActiveShards(
-                requireNonNull(Catalog.findWriteIndex(metadata, name)).name(), 1, timeout);
+        String indexName =
+                requireNonNull(Catalog.findWriteIndex(metadata, name)).name();
+        request.waitWhileConnected(timeout, interval -> catalog.waitForActiveShards(indexName, 1, interval));
         return RestResponse.ofAcknowledged();
     }
 
@@ -166,7 +170,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
     }
 
     private RestResponse rollOverIndex(RestRequest request) {
-        JsonFields body = new JsonFields("rollover", request.parseJsonBody());
+        JsonFields body = new JsonFields("rollover", MappingBodies.parseBody(request));
         RolloverService.Request rollover = new RolloverService.Request(
                 request.getRequiredParameter("index"),
                 request.getParameter("new_index"),

@@ -6,7 +6,9 @@ import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,9 +21,11 @@ final class IndexAliases {
     private static final long MEMBER_BYTES = 32;
 
     private final Map<String, List<Map.Entry<String, IndexGroup.Member>>> aliasesByIndex = new HashMap<>();
+    private final Authorizer authorizer;
 
     /** Selects the aliases that {@code nameList} names, and charges them to {@code request}. */
     IndexAliases(ClusterMetadata metadata, List<String> nameList, RestRequest request) {
+        authorizer = request.getAuthorizer();
         IndexGroup.ENTRIES.getValues(metadata).forEach((name, group) -> {
             if (!group.isDataStream() && Wildcards.isSelected(nameList, name)) {
                 LargeResponses.reserveMemory(
@@ -45,7 +49,8 @@ final class IndexAliases {
         for (Map.Entry<String, IndexGroup.Member> alias : aliasesByIndex.getOrDefault(indexName, List.of())) {
             ObjectNode options = aliases.putObject(alias.getKey());
             IndexGroup.Member member = alias.getValue();
-            if (member.filterJson() != null) {
+            // A shipper may check that its alias exists, but a filter can hold values of documents.
+            if (member.filterJson() != null && authorizer.isAllowed(Privilege.VIEW_INDEX_METADATA, indexName)) {
                 options.putRawValue("filter", new RawValue(member.filterJson()));
             }
             if (member.isWriteIndex() != null) {

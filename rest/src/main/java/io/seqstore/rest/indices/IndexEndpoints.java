@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.LifecyclePolicy;
@@ -61,7 +62,7 @@ public final class IndexEndpoints {
         router.addRoute(Privilege.AUTHENTICATED, "HEAD", "/{index}")
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(request -> RestResponse.ofText(
-                        IndexParameters.resolveIndices(catalog, request)
+                        IndexParameters.resolveCurrentIndices(catalog, request)
                                         .indices()
                                         .isEmpty()
                                 ? 404
@@ -102,7 +103,7 @@ public final class IndexEndpoints {
 
     private RestResponse createIndex(RestRequest request) {
         String providedName = request.getRequiredParameter("index");
-        IndexDefinition definition = IndexDefinition.parse("create index", request.parseJsonBody());
+        IndexDefinition definition = IndexDefinition.parse("create index", MappingBodies.parseBody(request));
         UnsupportedSettings.rejectIndexSettings(definition.settings());
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
@@ -111,7 +112,9 @@ public final class IndexEndpoints {
         catalog.commitPlan(
                 planner -> createdName.set(planner.createIndex(providedName, definition, request::isIndexAllowed)));
         String name = requireNonNull(createdName.get());
-        boolean isActive = minimumCopies == 0 || catalog.waitForActiveShards(name, minimumCopies, timeout);
+        boolean isActive = minimumCopies == 0
+                || request.waitWhileConnected(
+                        timeout, interval -> catalog.waitForActiveShards(name, minimumCopies, interval));
         return RestResponse.ofJson(Json.MAPPER
                 .createObjectNode()
                 .put("acknowledged", true)
@@ -129,7 +132,9 @@ public final class IndexEndpoints {
     }
 
     private RestResponse describeIndices(RestRequest request, List<String> sections) {
-        Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
+        Catalog.ResolvedIndices resolved = sections.contains("settings")
+                ? IndexParameters.resolveCurrentIndices(catalog, request)
+                : IndexParameters.resolveIndices(catalog, request);
         Map<String, FieldCatalog> fieldCatalogs =
                 sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
         MappingRenderer renderer = MappingRenderer.ofWholeMapping();
@@ -234,14 +239,15 @@ public final class IndexEndpoints {
         }
         UnsupportedSettings.rejectIndexSettings(values);
         // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
-        boolean isConfirmed = changeIndices(
-                request,
-                (_, index) -> List.of(new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys)));
+        boolean isConfirmed = changeIndices(request, (_, index) -> {
+            removedKeys.forEach(key -> UnsupportedSettings.rejectReset(index.settings(), key));
+            return List.of(new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys));
+        });
         return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("acknowledged", isConfirmed));
     }
 
     private RestResponse updateMappings(RestRequest request) {
-        ObjectNode update = request.parseJsonBody();
+        ObjectNode update = MappingBodies.parseBody(request);
         // This decides the fields of the acknowledged writes, against which the update is checked.
         var _ = fieldCatalogReader.apply(
                 IndexParameters.resolveIndices(catalog, request).indices());
@@ -264,9 +270,16 @@ public final class IndexEndpoints {
                     IndexParameters.createResolver(metadata, request).resolveIndices(request.getParameter("index"));
             shardIds.clear();
             indices.forEach(index -> shardIds.addAll(index.getShardIds()));
-            return indices.stream()
-                    .flatMap(index -> planner.apply(metadata, index).stream())
-                    .toList();
+            List<MetadataChange> changes = new ArrayList<>();
+            WireWriter encoded = new WireWriter();
+            for (IndexMetadata index : indices) {
+                for (MetadataChange change : planner.apply(metadata, index)) {
+                    change.writeTo(encoded);
+                    MetadataChange.checkTransactionSize(encoded.getLength());
+                    changes.add(change);
+                }
+            }
+            return changes;
         });
         return catalog.getMetadataAccess().waitForPrimaries(shardIds, timeout);
     }

@@ -36,6 +36,20 @@ public final class IndexParameters {
                 catalog, request, IndexOptions.parse(request::getParameter), /* isQuorumRequired= */ true);
     }
 
+    /** As {@link #resolveIndices}, for an answer that no shard confirms, so that even a known name needs current metadata. */
+    static Catalog.ResolvedIndices resolveCurrentIndices(Catalog catalog, RestRequest request) {
+        ClusterMetadata local = catalog.getMetadataAccess().getMetadata();
+        String expression = request.getParameter("index", "");
+        return local.findIndex(expression) == null
+                ? resolveIndices(catalog, request)
+                : createResolver(
+                                catalog.getMetadataAccess()
+                                        .fetchReportMetadata()
+                                        .join(),
+                                request)
+                        .resolveExpression(expression);
+    }
+
     /** As {@link #resolveIndices}, but for a report: it needs no quorum, and wildcards match hidden indices. */
     public static Catalog.ResolvedIndices resolveAllIndices(Catalog catalog, RestRequest request) {
         IndexOptions options = IndexOptions.parse(name ->

@@ -1,5 +1,7 @@
 package io.seqstore.rest.indices;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +10,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.LifecyclePolicy;
@@ -20,6 +23,7 @@ import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.search.query.JsonFields;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -91,9 +95,14 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     }
 
     private RestResponse getValues(RestRequest request, Resource resource) {
-        Map<String, JsonNode> values =
-                selectValues(metadataAccess.fetchReportMetadata().join(), request, resource);
-        values.replaceAll((name, value) -> LargeResponses.deferNode(() -> normalizeSettings(request, value)));
+        ClusterMetadata metadata = metadataAccess.fetchReportMetadata().join();
+        Map<String, JsonNode> values = new LinkedHashMap<>();
+        for (String name : selectNames(metadata, request, resource)) {
+            values.put(
+                    name,
+                    LargeResponses.deferNode(() ->
+                            normalizeSettings(request, requireNonNull(resource.entries.findValue(metadata, name)))));
+        }
         return LargeResponses.ofJson(request, 200, resource.renderer.apply(values));
     }
 
@@ -115,7 +124,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
             throw StoreException.ofIllegalArgument("name [" + name + "] must have at most " + MAX_NAME_LENGTH
                     + " characters, and must not start with '_' or contain ',', '*', '#' or whitespace");
         }
-        ObjectNode body = request.parseJsonBody();
+        ObjectNode body = MappingBodies.parseBody(request);
         metadataAccess.commitChanges(metadata -> {
             if (request.getBooleanParameter("create", false) && resource.entries.findValue(metadata, name) != null) {
                 throw StoreException.ofIllegalArgument(resource.entries.getKind() + " [" + name + "] already exists");
@@ -129,7 +138,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     private RestResponse deleteValues(RestRequest request, Resource resource) {
         metadataAccess.commitChanges(metadata -> {
             List<MetadataChange> changes = new ArrayList<>();
-            for (String name : selectValues(metadata, request, resource).keySet()) {
+            for (String name : selectNames(metadata, request, resource)) {
                 List<String> users = resource.users.apply(metadata, name);
                 if (!users.isEmpty()) {
                     throw StoreException.ofIllegalArgument(
@@ -142,18 +151,19 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
         return RestResponse.ofAcknowledged();
     }
 
-    private static Map<String, JsonNode> selectValues(
-            ClusterMetadata metadata, RestRequest request, Resource resource) {
+    private static List<String> selectNames(ClusterMetadata metadata, RestRequest request, Resource resource) {
         String names = request.getParameter("name", "*");
-        Map<String, JsonNode> values = resource.entries.getValues(metadata);
-        values.keySet().removeIf(name -> !Wildcards.isSelected(List.of(names.split(",")), name));
-        if (values.isEmpty()
+        List<String> selected = metadata.getEntries(resource.entries.getKind()).stream()
+                .map(MetadataEntry::name)
+                .filter(name -> Wildcards.isSelected(List.of(names.split(",")), name))
+                .toList();
+        if (selected.isEmpty()
                 && ((!Wildcards.isPattern(names) && !names.equals("_all"))
                         || request.getMethod().equals("HEAD"))) {
             throw new StoreException(
                     404, "resource_not_found_exception", resource.entries.getKind() + " [" + names + "] not found");
         }
-        return values;
+        return selected;
     }
 
     private static JsonNode renderObject(Map<String, JsonNode> values) {

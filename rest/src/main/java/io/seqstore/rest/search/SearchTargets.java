@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Setting;
@@ -114,6 +115,11 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
     private SearchRequest createPointInTimeRequest(ObjectNode body) {
         JsonFields fields = JsonFields.ofSupportedKeys("pit", body.remove("pit"), "id", "keep_alive");
         PointInTime pointInTime = PointInTime.parseId(fields.requireString("id"));
+        ClusterMetadata local = catalog.getMetadataAccess().getMetadata();
+        if (pointInTime.shards().stream().anyMatch(shardId -> local.findShard(shardId) == null)) {
+            // The index can be newer than the local metadata.
+            catalog.getMetadataAccess().fetchConfirmedMetadata().join();
+        }
         List<IndexMetadata> indices = authorizePointInTime(pointInTime);
         if (indices.size()
                 < pointInTime.shards().stream().map(ShardId::indexId).distinct().count()) {

@@ -7,6 +7,8 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestFilter;
@@ -18,8 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** Checks Basic and API key credentials against the node's current metadata. */
 final class Authenticator implements RequestFilter {
@@ -30,7 +31,7 @@ final class Authenticator implements RequestFilter {
     private record PasswordCheck(String storedHash, String presentedHash) {}
 
     private final String adminHash;
-    private final Supplier<ClusterMetadata> metadataSupplier;
+    private final MetadataAccess metadataAccess;
     private final String cacheSalt = Secrets.generateSecret();
     private final AsyncCache<PasswordCheck, Boolean> passwordChecks =
             Caffeine.newBuilder().maximumSize(MAX_CACHED_PASSWORD_CHECKS).buildAsync();
@@ -48,20 +49,20 @@ final class Authenticator implements RequestFilter {
                         "more than " + MAX_QUEUED_PASSWORD_CHECKS + " password checks are waiting");
             });
 
-    Authenticator(String adminHash, Supplier<ClusterMetadata> metadataSupplier) {
+    Authenticator(String adminHash, MetadataAccess metadataAccess) {
         this.adminHash = adminHash;
-        this.metadataSupplier = metadataSupplier;
+        this.metadataAccess = metadataAccess;
     }
 
     @Override
     public CompletableFuture<Authorizer> authenticate(RestRequest request, Privilege privilege) {
         return privilege == Privilege.ANONYMOUS
                 ? CompletableFuture.completedFuture(Caller.ANONYMOUS)
-                : identifyCaller(request.getHeader("authorization"))
-                        .thenApply(caller -> caller.authorizeRoute(privilege));
+                : authorizeCaller(request, privilege);
     }
 
-    private CompletableFuture<Caller> identifyCaller(@Nullable String header) {
+    private CompletableFuture<Authorizer> authorizeCaller(RestRequest request, Privilege privilege) {
+        String header = request.getHeader("authorization");
         if (header == null) {
             throw createUnauthorizedError("missing authentication credentials");
         }
@@ -75,26 +76,62 @@ final class Authenticator implements RequestFilter {
             throw createUnauthorizedError("the credential in the Authorization header is not valid Base64");
         }
         if (nameAndSecret.length == 2 && schemeAndToken[0].equalsIgnoreCase("Basic")) {
-            return authenticateUser(nameAndSecret[0], nameAndSecret[1]);
+            return nameAndSecret[0].equals(SecurityDirectory.ADMIN_USER_NAME)
+                    ? CompletableFuture.completedFuture(authenticateAdmin(nameAndSecret[1]))
+                    : checkStoredCredential(
+                            request,
+                            privilege,
+                            metadata -> authenticateUser(metadata, nameAndSecret[0], nameAndSecret[1]));
         }
         if (nameAndSecret.length == 2 && schemeAndToken[0].equalsIgnoreCase("ApiKey")) {
-            return CompletableFuture.completedFuture(authenticateApiKey(nameAndSecret[0], nameAndSecret[1]));
+            return checkStoredCredential(
+                    request,
+                    privilege,
+                    metadata -> CompletableFuture.completedFuture(
+                            authenticateApiKey(metadata, nameAndSecret[0], nameAndSecret[1])));
         }
         throw createUnauthorizedError(
                 "the Authorization header must be [Basic base64(name:password)] or [ApiKey base64(id:api_key)]");
     }
 
-    private CompletableFuture<Caller> authenticateUser(String name, String password) {
-        Supplier<StoreException> rejection =
-                () -> createUnauthorizedError("unable to authenticate user [" + name + "]");
-        if (name.equals(SecurityDirectory.ADMIN_USER_NAME)) {
-            if (!Secrets.matchesSecret(password, adminHash)) {
-                throw rejection.get();
-            }
-            return CompletableFuture.completedFuture(
-                    new Caller(name, Map.of(Role.SUPERUSER_NAME, Role.SUPERUSER), null, null));
+    /** The local metadata may lack a new credential or role, so only confirmed metadata refuses one. Without it, the status is 503. */
+    private CompletableFuture<Authorizer> checkStoredCredential(
+            RestRequest request,
+            Privilege privilege,
+            Function<ClusterMetadata, CompletableFuture<Caller>> authentication) {
+        return CompletableFuture.completedFuture(getMetadata())
+                .thenCompose(authentication)
+                .thenApply(caller -> caller.authorizeRoute(privilege))
+                .exceptionallyCompose(
+                        failure -> StoreException.from(failure).getType().equals(Caller.ERROR_TYPE)
+                                ? metadataAccess
+                                        .fetchConfirmedMetadata()
+                                        .thenComposeAsync(authentication, request.getEventLoop())
+                                        .thenApply(caller -> caller.authorizeRoute(privilege))
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private void requireCurrent(ClusterMetadata metadata, EntryType<?> type, String name) {
+        if (metadataAccess.isOutdated(metadata, type, name)) {
+            throw new StoreException(
+                    503,
+                    Caller.ERROR_TYPE,
+                    "this node has not received the last change of " + type.getKind() + " [" + name + "]");
         }
-        ClusterMetadata metadata = getMetadata();
+    }
+
+    private Caller authenticateAdmin(String password) {
+        if (!Secrets.matchesSecret(password, adminHash)) {
+            throw createUserError(SecurityDirectory.ADMIN_USER_NAME);
+        }
+        return new Caller(SecurityDirectory.ADMIN_USER_NAME, Map.of(Role.SUPERUSER_NAME, Role.SUPERUSER), null, null);
+    }
+
+    private static StoreException createUserError(String name) {
+        return createUnauthorizedError("unable to authenticate user [" + name + "]");
+    }
+
+    private CompletableFuture<Caller> authenticateUser(ClusterMetadata metadata, String name, String password) {
         SecurityEntries.User user = SecurityEntries.USERS.findValue(metadata, name);
         String storedHash = user == null ? Secrets.UNMATCHABLE_PASSWORD_HASH : user.passwordHash();
         return passwordChecks
@@ -104,23 +141,26 @@ final class Authenticator implements RequestFilter {
                                 () -> Secrets.matchesPassword(password, storedHash), passwordExecutor))
                 .thenApply(matches -> {
                     if (user == null || !matches) {
-                        throw rejection.get();
+                        throw createUserError(name);
                     }
+                    requireCurrent(metadata, SecurityEntries.USERS, name);
+                    user.roles().forEach(roleName -> requireCurrent(metadata, SecurityEntries.ROLES, roleName));
                     return Caller.ofUser(metadata, name, user);
                 });
     }
 
-    private Caller authenticateApiKey(String id, String secret) {
-        SecurityEntries.ApiKey key = SecurityEntries.API_KEYS.findValue(getMetadata(), id);
+    private Caller authenticateApiKey(ClusterMetadata metadata, String id, String secret) {
+        SecurityEntries.ApiKey key = SecurityEntries.API_KEYS.findValue(metadata, id);
         if (key == null || !Secrets.matchesSecret(secret, key.secretHash())) {
             throw createUnauthorizedError("unable to authenticate API key [" + id + "]");
         }
+        requireCurrent(metadata, SecurityEntries.API_KEYS, id);
         return Caller.ofApiKey(id, key);
     }
 
     /** Clients retry a 503, whereas some discard their data after a 401. */
     private ClusterMetadata getMetadata() {
-        ClusterMetadata metadata = metadataSupplier.get();
+        ClusterMetadata metadata = metadataAccess.getMetadata();
         if (metadata.getVersion() == 0) {
             throw new StoreException(
                     503,

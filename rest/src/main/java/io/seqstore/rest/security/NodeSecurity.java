@@ -1,10 +1,10 @@
 package io.seqstore.rest.security;
 
 import io.netty.handler.ssl.SslContext;
-import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.transport.TransportTls;
 import java.io.IOException;
@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The security configuration of a node, validated before anything listens. */
@@ -62,10 +61,10 @@ public final class NodeSecurity {
         return directory == null ? null : directory.createHttpTls();
     }
 
-    public RequestFilter createRequestFilter(Supplier<ClusterMetadata> metadataSupplier) throws IOException {
+    public RequestFilter createRequestFilter(MetadataAccess metadataAccess) throws IOException {
         RequestFilter authenticator = directory == null
                 ? RequestFilter.ALLOW_ALL
-                : new Authenticator(directory.readAdminHash(), metadataSupplier);
+                : new Authenticator(directory.readAdminHash(), metadataAccess);
         return (request, privilege) -> {
             browserGuard.checkRequest(request);
             return authenticator.authenticate(request, privilege);

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.MetadataAccess;
@@ -24,10 +25,12 @@ import io.seqstore.rest.security.SecurityEntries.User;
 import io.seqstore.search.query.JsonFields;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -98,7 +101,10 @@ public final class SecurityEndpoints {
         ObjectNode body = request.parseJsonBody();
         JsonFields fields = JsonFields.ofSupportedKeys("user", body, "password", "roles");
         String password = fields.getString("password");
-        if (password != null && (password.length() < MIN_PASSWORD_LENGTH || password.length() > MAX_PASSWORD_LENGTH)) {
+        // HMAC pads its key with zero bytes, so trailing NUL characters would not count.
+        if (password != null
+                && (password.codePoints().filter(character -> character != 0).count() < MIN_PASSWORD_LENGTH
+                        || password.length() > MAX_PASSWORD_LENGTH)) {
             throw StoreException.ofIllegalArgument(
                     "[password] must have " + MIN_PASSWORD_LENGTH + " to " + MAX_PASSWORD_LENGTH + " characters");
         }
@@ -113,15 +119,17 @@ public final class SecurityEndpoints {
                         body.has("roles")
                                 ? fields.getStrings("roles")
                                 : existing.map(User::roles).orElse(List.of()))));
-        return respondToChange(200, Json.MAPPER.createObjectNode().put("created", !existed));
+        return respondToChange(
+                USERS, List.of(name), 200, Json.MAPPER.createObjectNode().put("created", !existed));
     }
 
     private RestResponse putRole(RestRequest request) {
         Role role = Role.parseRole(request.parseJsonBody());
-        boolean existed = updateEntry(ROLES, parseName(request, Role.SUPERUSER_NAME), existing -> Optional.of(role));
+        String name = parseName(request, Role.SUPERUSER_NAME);
+        boolean existed = updateEntry(ROLES, name, existing -> Optional.of(role));
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putObject("role").put("created", !existed);
-        return respondToChange(200, response);
+        return respondToChange(ROLES, List.of(name), 200, response);
     }
 
     private RestResponse createApiKey(RestRequest request) {
@@ -144,9 +152,13 @@ public final class SecurityEndpoints {
                 expiration == null ? null : parseExpiration(expiration, nowMillis),
                 roles);
         updateEntry(API_KEYS, id, existing -> Optional.of(key));
-        return RestResponse.ofJson(renderApiKey(id, key)
-                .put("api_key", secret)
-                .put("encoded", Base64.getEncoder().encodeToString((id + ":" + secret).getBytes(UTF_8))));
+        return respondToChange(
+                API_KEYS,
+                List.of(id),
+                200,
+                renderApiKey(id, key)
+                        .put("api_key", secret)
+                        .put("encoded", Base64.getEncoder().encodeToString((id + ":" + secret).getBytes(UTF_8))));
     }
 
     private static long parseExpiration(String expiration, long nowMillis) {
@@ -177,17 +189,19 @@ public final class SecurityEndpoints {
         }
         ObjectNode response = Json.MAPPER.createObjectNode().put("error_count", 0);
         response.putArray("previously_invalidated_api_keys");
+        Set<String> revokedIds = new HashSet<>(ids);
         metadataAccess.commitChanges(metadata -> {
             Map<String, ApiKey> keys = API_KEYS.getValues(metadata);
             keys.entrySet()
                     .removeIf(entry -> !ids.contains(entry.getKey())
                             && !entry.getValue().name().equals(name));
+            revokedIds.addAll(keys.keySet());
             keys.keySet().forEach(response.putArray("invalidated_api_keys")::add);
             return keys.keySet().stream()
                     .map(id -> API_KEYS.createChange(metadata, id, null))
                     .toList();
         });
-        return respondToChange(200, response);
+        return respondToChange(API_KEYS, revokedIds, 200, response);
     }
 
     private <T> RestResponse listEntries(
@@ -205,13 +219,18 @@ public final class SecurityEndpoints {
     private <T> RestResponse deleteEntry(EntryType<T> type, String name) {
         boolean existed = updateEntry(type, name, existing -> Optional.empty());
         return respondToChange(
-                existed ? 200 : 404, Json.MAPPER.createObjectNode().put("found", existed));
+                type,
+                List.of(name),
+                existed ? 200 : 404,
+                Json.MAPPER.createObjectNode().put("found", existed));
     }
 
-    /** A node that is cut off serves without the controllers, so it still grants what the change has revoked. */
-    private RestResponse respondToChange(int status, ObjectNode response) {
+    /** A node that this one cannot reach may serve without the controllers, and still grant what the change has revoked. */
+    private RestResponse respondToChange(EntryType<?> type, Collection<String> names, int status, ObjectNode response) {
         metadataAccess
-                .listUnconfirmedNodes()
+                .announceChange(names.stream()
+                        .map(name -> new EntryKey(type.getKind(), name))
+                        .toList())
                 .forEach(name -> response.withArrayProperty("unconfirmed_nodes").add(name));
         return RestResponse.ofJson(status, response);
     }

@@ -10,7 +10,9 @@ import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +65,16 @@ class StaleCoordinatorIT {
                     .isTrue();
             assertThat(majority.delete("/app-old/_alias/rolling").status()).isEqualTo(503);
             majority.delete("/app-old/_alias/rolling?accept_data_loss=true").requireSuccess();
+            JsonNode pointInTimeId = majority.post("/app-new/_pit?keep_alive=1m")
+                    .requireSuccess()
+                    .required("id");
+            assertThat(Stream.<Supplier<JsonResponse>>of(
+                                    () -> minority.get("/app-old/_alias"),
+                                    () -> minority.get("/app-old/_settings"),
+                                    () -> minority.post("/_search", Map.of("pit", Map.of("id", pointInTimeId))))
+                            .gather(Gatherers.mapConcurrent(
+                                    3, request -> request.get().status())))
+                    .containsExactly(503, 503, 503);
 
             scenario.recoverCluster();
             majority.get("/app/_doc/1").requireSuccess();

@@ -111,4 +111,26 @@ class AliasApiIT extends SharedCluster {
                         REQUEST_COUNT, number -> (number % 2 == 0 ? first : second).sendRequest(request)))
                 .toList();
     }
+
+    @Test
+    void selectsNoAliasAsTheIndexOfAnAction() {
+        first.sendRequest("PUT /all-owners {'aliases':{'owner-view':{'filter':{'term':{'owner':1}}}}}");
+        first.sendRequest("PUT /owner-2027");
+
+        first.sendRequest("PUT /owner-*/_alias/whole-owner");
+
+        first.checkText("GET /_cat/aliases/whole-owner?h=index", "owner-2027\n");
+        first.checkError("PUT /owner-view/_alias/whole-owner", 400, "[owner-view] is an alias");
+    }
+
+    @Test
+    void requiresEachAliasOfARemovalToExist() {
+        first.sendRequest("PUT /partly {'aliases':{'present':{}}}");
+
+        first.checkError(
+                "POST /_aliases {'actions':[{'remove':{'index':'partly','aliases':['present','absent'],'must_exist':true}}]}",
+                404,
+                "[absent]");
+        first.checkStatus("GET /_alias/present", 200);
+    }
 }

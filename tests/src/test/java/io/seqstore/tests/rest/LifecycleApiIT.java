@@ -115,4 +115,44 @@ class LifecycleApiIT extends SharedCluster {
                 "POST /tenant-a/_rollover {'settings':{'number_of_shards':2}}", 200, "{'new_index':'tenants-000003'}");
         first.checkText("GET /_cat/indices/tenants-000003?h=pri", "2\n");
     }
+
+    @Test
+    void explainsRolloverThatCannotCreateItsIndex() {
+        first.sendRequest(
+                "PUT /_ilm/policy/stuck {'policy':{'phases':{'hot':{'actions':{'rollover':{'max_docs':1}}}}}}");
+        first.sendRequest("PUT /stuck-000002");
+        first.sendRequest(
+                "PUT /stuck-000001 {'aliases':{'stuck':{}},'settings':{'lifecycle.name':'stuck','lifecycle.rollover_alias':'stuck'}}");
+
+        assertThat(second.sendRequest("GET /stuck-*/_ilm/explain?only_errors").findValuesAsText("reason"))
+                .singleElement()
+                .asString()
+                .contains("[stuck-000002] already exists");
+    }
+
+    @Test
+    void refusesTemplateUpdateThatDetachesADataStream() {
+        first.sendRequest("PUT /_index_template/attached {'index_patterns':['attached*'],'data_stream':{}}");
+        first.sendRequest("PUT /_data_stream/attached");
+
+        first.checkError(
+                "PUT /_index_template/attached {'index_patterns':['elsewhere*'],'data_stream':{}}",
+                400,
+                "data stream [attached]");
+        first.checkError(
+                "PUT /_index_template/higher {'index_patterns':['attached'],'priority':'1'}",
+                400,
+                "data stream [attached]");
+        first.sendRequest("PUT /_index_template/attached {'index_patterns':['attached'],'data_stream':{}}");
+    }
+
+    @Test
+    void refusesResetOfAnUnknownSetting() {
+        first.sendRequest("PUT /reset {'settings':{'lifecycle.name':'absent','merge.policy.floor_segment':'2mb'}}");
+
+        first.checkError("PUT /reset/_settings {'index':{'lifecycle':null}}", 400, "[index.lifecycle]");
+        first.checkError("PUT /reset/_settings {'lifecycle.policy':null}", 400, "[index.lifecycle.policy]");
+        first.checkError("PUT /reset/_settings {'merge.policy':null}", 400, "[index.merge.policy]");
+        first.sendRequest("PUT /reset/_settings {'lifecycle.name':null,'refresh_interval':null,'blocks.write':null}");
+    }
 }

@@ -287,6 +287,37 @@ class SecuredClusterIT {
     }
 
     @Test
+    void revealsNoAliasFilterToAShipper() {
+        admin.put("/selected", "{\"aliases\": {\"selection\": {\"filter\": {\"term\": {\"a\": \"confidential\"}}}}}")
+                .requireSuccess();
+
+        assertThat(createIndexKey("selected", "create_doc").get("/_alias").text())
+                .contains("selection")
+                .doesNotContain("confidential");
+        assertThat(createIndexKey("selected", "view_index_metadata")
+                        .get("/_alias")
+                        .text())
+                .contains("confidential");
+    }
+
+    @Test
+    void revealsNoForeignIndexThroughARollover() {
+        JsonClient owner = createIndexKey("own-*", "admin");
+        owner.put("/own-1", "{\"aliases\": {\"own-writes\": {}}}").requireSuccess();
+
+        assertThat(owner.post("/own-writes/_rollover/private?dry_run").status()).isEqualTo(403);
+    }
+
+    @Test
+    void refusesPasswordsWithFewerThanEightCharacters() {
+        for (String password : List.of(Character.toString(0x20000).repeat(4), "\0".repeat(8))) {
+            assertThat(admin.put("/_security/user/short", Map.of("password", password))
+                            .status())
+                    .isEqualTo(400);
+        }
+    }
+
+    @Test
     void historyNeedsItsOwnPrivilege() {
         admin.put("/history/_doc/1", "{\"erased\": true}").requireSuccess();
         admin.delete("/history/_doc/1?refresh=true").requireSuccess();
@@ -432,6 +463,15 @@ class SecuredClusterIT {
                                 .path("unconfirmed_nodes"))
                         .extracting(JsonNode::asText)
                         .containsExactly(name);
+                assertThat(Polling.retryUntilSuccess(
+                                        "a key is created",
+                                        () -> survivor.post(
+                                                        "/_security/api_key",
+                                                        "{\"name\": \"new\", \"role_descriptors\": {\"role\": {}}}")
+                                                .requireSuccess())
+                                .path("unconfirmed_nodes"))
+                        .extracting(JsonNode::asText)
+                        .contains(name);
                 if (name.equals("node-3")) {
                     cluster.eraseDisk(name);
                 }
@@ -507,7 +547,7 @@ class SecuredClusterIT {
         }
     }
 
-    private static int runSecurityInit(Path directory, String... nodes) throws IOException, InterruptedException {
+    static int runSecurityInit(Path directory, String... nodes) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(
                 System.getProperty("seqstore.home") + "/bin/seqstore",
                 "security",

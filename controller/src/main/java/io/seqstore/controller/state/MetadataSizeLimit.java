@@ -1,0 +1,71 @@
+package io.seqstore.controller.state;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MappingVersion;
+import io.seqstore.common.metadata.MetadataChange;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Refuses a transaction after which the metadata could not be snapshotted, published or loaded again. */
+record MetadataSizeLimit(long maxBytes) {
+    /** A Raft snapshot needs about eight copies of the metadata, and one frame must carry it to a node. */
+    static final MetadataSizeLimit DEFAULT =
+            new MetadataSizeLimit(Math.min(Runtime.getRuntime().maxMemory() / 24, 256L << 20));
+
+    /** A repeated mapping takes no memory, but every node checksums it. */
+    private static final int REPEATED_MAPPING_DIVISOR = 16;
+
+    /** Changes up to this size, such as of a setting or password, may exceed the limit by a quarter. */
+    private static final int MAX_SMALL_GROWTH_BYTES = 1_024;
+
+    /** The dynamic fields of acknowledged writes, which could not be searched without them. */
+    private static final Set<String> FIELD_KINDS = Set.of("index_fields", "field_set");
+
+    /** Throws a status 400 error unless {@code changes} may turn {@code before} into {@code after}. A deletion always may. */
+    void checkTransaction(ClusterMetadata before, ClusterMetadata after, List<MetadataChange> changes) {
+        if (after.getRecordBytes() <= maxBytes || changes.stream().noneMatch(MetadataSizeLimit::isLimited)) {
+            return;
+        }
+        long sizeBytes = computeSizeBytes(after);
+        long growthBytes = sizeBytes - computeSizeBytes(before);
+        int deletedIndexCount = before.getIndices().size() - after.getIndices().size();
+        boolean isSmall = deletedIndexCount == 0 && growthBytes <= MAX_SMALL_GROWTH_BYTES;
+        // A deletion leaves entries that can be larger than its index.
+        if (growthBytes > (long) Math.max(0, deletedIndexCount) * MAX_SMALL_GROWTH_BYTES
+                && sizeBytes > maxBytes + (isSmall ? maxBytes / 4 : 0)) {
+            throw new StoreException(
+                    400,
+                    "validation_exception",
+                    "the change would raise the cluster metadata to " + sizeBytes + " bytes, above the limit of "
+                            + maxBytes
+                            + "; delete indices or templates, or give the nodes more heap"
+                            + (after.sharesMappings() ? "" : ", or finalize the upgrade"));
+        }
+    }
+
+    private static boolean isLimited(MetadataChange change) {
+        return switch (change) {
+            case MetadataChange.PutEntry put -> !FIELD_KINDS.contains(put.kind());
+            case MetadataChange.CreateIndex _, MetadataChange.PutMapping _, MetadataChange.UpdateSettings _ -> true;
+            default -> false;
+        };
+    }
+
+    private static long computeSizeBytes(ClusterMetadata metadata) {
+        long repeatedBytes = 0;
+        if (metadata.sharesMappings()) {
+            Set<String> mappings = new HashSet<>();
+            for (IndexMetadata index : metadata.getIndices()) {
+                for (MappingVersion version : index.mappings()) {
+                    repeatedBytes += mappings.add(version.mappingJson())
+                            ? 0
+                            : version.mappingJson().length();
+                }
+            }
+        }
+        return metadata.getRecordBytes() - repeatedBytes + repeatedBytes / REPEATED_MAPPING_DIVISOR;
+    }
+}

@@ -18,7 +18,7 @@ class MetadataExtensionTest {
                 AssignedCopy.class,
                 InSyncCopy.class,
                 InSyncRequest.class,
-                MappingVersion.class,
+                
                 MetadataDelta.class,
                 MetadataEntry.class,
                 MetadataChange.class,
@@ -35,6 +35,19 @@ class MetadataExtensionTest {
     }
 
     @Test
+    void skipsTheTrailingFieldsOfAMappingAndOfAReferenceToIt() {
+        WireReader reader = new WireWriter()
+                .writeRecord(fields -> fields.writeString("{}").writeVarInt(5).writeString("later"))
+                .writeRecord(fields -> fields.writeString("").writeVarInt(6).writeVarInt(0).writeString("later"))
+                .writeString("next")
+                .toReader();
+        var codec = new MappingCodec(false);
+        assertThat(codec.readVersion(reader)).isEqualTo(new MappingVersion("{}", 5));
+        assertThat(codec.readVersion(reader)).isEqualTo(new MappingVersion("{}", 6));
+        assertThat(reader.readString()).isEqualTo("next");
+    }
+
+@Test
     void keepsAnIndexSettingThatItDoesNotKnow() {
         WireWriter original = new WireWriter();
         IndexSettings.writeValues(Map.of("index.of_a_later_release", "1"), original);

@@ -13,4 +13,4 @@ fields of acknowledged writes are not refused, and small changes have a reserve.
 **Remains.** A directory that release 0.2.0 has filled is still read whole, so it can need more heap until the upgrade is
 finalized. Before that, every index counts its whole mapping.
 
-**Test.** `MetadataMemoryIT`.
+**Test.** `MetadataMemoryIT`; `MappingCodecTest`.

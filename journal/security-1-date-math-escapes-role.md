@@ -9,6 +9,11 @@ Found by the independent test of security. `<tenant-{now{S}}-logs>` was authoriz
 uses. Date math is stored for later rollovers only if the role also matches the name with `*` for each placeholder. A renamed
 restore drops it.
 
-**Remains.** Date math that an earlier release stored has no record of its creator, and is still resolved.
+A policy also increments the number, from `customer-7` to `customer-000008`. So setting `index.lifecycle.rollover_alias` needs
+a role that matches the name with `*` for the number. Storing the creator's role with the index would have been more exact, but
+outlives a change of that role.
 
-**Test.** `SecuredClusterIT.rollsOverOnlyToNamesThatTheCreatorMayUse`.
+**Remains.** Settings that an earlier release stored have no record of their creator, and still apply. So does the rollover
+alias of an index that a user with the cluster privilege `manage` restores under another name.
+
+**Test.** `SecuredClusterIT.rollsOverOnlyToNamesThatTheCreatorMayUse` and `refusesRolloverAliasUnlessTheRoleCoversEverySuccessor`.

@@ -8,4 +8,9 @@ Found by the independent test of security. The node authenticated against its ol
 commits. A deleted or expired credential gets 401. One whose password or roles changed gets 503, because a retry may be
 allowed. The guard is a scoped value that the router binds, so no handler can forget it.
 
-**Test.** `SecuredClusterIT.commitsNothingForUserThatWasDeletedDuringAPause`.
+Allocation, node removal, voter and feature level commands are no transactions. They are checked against confirmed metadata,
+and then carry the versions of the credential's entries (`EntryConditions`), because the node can pause again before it sends
+them. The leader refuses them with 409 if one has changed. Below feature level 2 only a voter change carries them.
+
+**Test.** `SecuredClusterIT.commitsNothingForUserThatWasDeletedDuringAPause`;
+`ControllerClusterTest.refusesCommandAndVoterChangeWhoseConditionNoLongerHolds`.

@@ -1,4 +1,5 @@
 package io.seqstore.controller;
+import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
@@ -238,11 +239,17 @@ public final class ControllerClient implements AutoCloseable {
     /** Adds and removes a voting controller. With two null arguments it only reads the membership. */
     public CompletableFuture<ControllerMembership> changeVoters(
             @Nullable NodeAddress added, @Nullable String removedName) {
+        return changeVoters(added, removedName, EntryConditions.NONE);
+    }
+
+    /** A leader of release 0.2.0 ignores {@code conditions}. */
+    public CompletableFuture<ControllerMembership> changeVoters(
+            @Nullable NodeAddress added, @Nullable String removedName, EntryConditions conditions) {
         WireWriter payload = new WireWriter()
                 .writeOptionalString(added == null ? null : added.toString())
                 .writeOptionalString(removedName);
         return leaderRequests
-                .sendRequest(MessageTypes.CHANGE_VOTERS, payload, COMMAND_TIMEOUT)
+                .sendRequest(MessageTypes.CHANGE_VOTERS, conditions.writeTo(payload), COMMAND_TIMEOUT)
                 .thenApply(ControllerMembership::readFrom);
     }
 

@@ -1,4 +1,7 @@
 package io.seqstore.controller;
+import io.seqstore.controller.state.Command;
+import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.EntryConditions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -458,6 +461,22 @@ class ControllerClusterTest {
                         .join())
                 .hasMessageContaining("not a majority");
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+    }
+
+    @Test
+    void refusesCommandAndVoterChangeWhoseConditionNoLongerHolds() {
+        String follower = cluster.findFollowers().getFirst();
+        ControllerClient client = cluster.getAnyClient();
+        var conditions = EntryConditions.ofVersions(putEntry("user", "1"), List.of(new EntryKey("test", "user")));
+        client.executeCommand(new Command.Conditional(conditions, new Command.SetDraining(follower, true))).join();
+
+        putEntry("user", "2");
+
+        assertThatThrownBy(client.executeCommand(new Command.Conditional(conditions, new Command.SetDraining(follower, false)))::join)
+                .hasMessageContaining("[user] changed");
+        assertThatThrownBy(client.changeVoters(null, follower, conditions)::join).hasMessageContaining("[user] changed");
+        assertThat(client.fetchLatestMetadata().join().getNode(follower).draining()).isTrue();
+        assertThat(client.changeVoters(null, null).join().voters()).hasSize(3);
     }
 
     private void createForeignDirectory() throws IOException {

@@ -1,4 +1,9 @@
 package io.seqstore.node;
+import io.seqstore.node.catalog.RolloverConditions;
+import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.common.Json;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static io.seqstore.node.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -229,6 +234,47 @@ class CatalogTest {
                             .get(LifecyclePolicy.START_DATE)
                     >= creationMillis);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"logs-age-behind, 40, 0, false", "logs-age-ahead, 0, -40, false", "logs-age-equal, 0, 0, true"})
+    void measuresRolloverAgeFromTheLatestToTheEarliestClock(String name, int creationOffsetDays, int rolloverOffsetDays, boolean isExpected) throws InterruptedException {
+        peerClockOffsetMillis = Duration.ofDays(creationOffsetDays).toMillis();
+        catalog.commitPlan(planner -> planner.createDataStream(name));
+        Thread.sleep(5);
+        peerClockOffsetMillis = Duration.ofDays(rolloverOffsetDays).toMillis();
+
+        assertThat(isOlderThanOneMillisecond(name)).isEqualTo(isExpected);
+    }
+
+    private static boolean isOlderThanOneMillisecond(String name) {
+        var request = new RolloverService.Request(
+                name,
+                null,
+                IndexDefinition.parse("rollover", null),
+                RolloverConditions.parse(Json.MAPPER.createObjectNode().put("max_age", "1ms")),
+                /* isDryRun= */ true,
+                /* acceptsDataLoss= */ false,
+                TIMEOUT);
+        return new RolloverService(catalog, node.getAdminService())
+                .rollOverIndex(request, _ -> true)
+                .conditions()
+                .containsValue(true);
+    }
+
+    @Test
+    void reservesNameUntilEveryNodeOfAnInSyncSetIsRemoved() {
+        String peerName = cluster.getNodes().getLast().getName();
+        Map.of("partly-removed", peerName, "wholly-removed", "removed-2").forEach((indexName, nodeName) -> catalog.getMetadataAccess()
+                .commitChanges(_ -> List.of(new MetadataChange.PutEntry(
+                        "unconfirmed_deletion",
+                        indexName,
+                        Json.MAPPER.valueToTree(Map.of("indexName", indexName, "nodeSets", List.of(List.of("removed-1", nodeName)))).toString(),
+                        MetadataEntry.ABSENT))));
+        isConfirmedByPeers = _ -> false;
+
+        assertUnavailable(() -> createIndex("partly-removed", Map.of()));
+        createIndex("wholly-removed", Map.of());
     }
 
     private static LifecycleService startLifecycleService() {

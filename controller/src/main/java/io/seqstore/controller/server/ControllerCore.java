@@ -1,4 +1,5 @@
 package io.seqstore.controller.server;
+import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
@@ -234,8 +235,11 @@ public final class ControllerCore {
         requireLeadership();
         String addedAddress = payload.readOptionalString();
         String removedName = payload.readOptionalString();
-        return raft.fetchStatuses()
-                .thenComposeAsync(statuses -> changeVoters(addedAddress, removedName, statuses), loop);
+        EntryConditions conditions = payload.hasRemaining() ? EntryConditions.readFrom(payload) : EntryConditions.NONE;
+        return raft.fetchStatuses().thenComposeAsync(statuses -> {
+            conditions.requireSatisfied(state.metadata());
+            return changeVoters(addedAddress, removedName, statuses);
+        }, loop);
     }
 
     private CompletableFuture<WireWriter> changeVoters(

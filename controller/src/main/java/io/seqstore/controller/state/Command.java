@@ -1,4 +1,5 @@
 package io.seqstore.controller.state;
+import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
@@ -57,6 +58,7 @@ public sealed interface Command {
             case 20 ->
                 new RecordFinalPosition(
                         reader.readString(), reader.readVarLong(), reader.readString(), reader.readLong());
+            case 30 -> new Conditional(EntryConditions.readFrom(reader), readFrom(reader));
             default -> throw new CorruptDataException("unknown controller command tag=" + tag);
         };
     }
@@ -151,6 +153,14 @@ public sealed interface Command {
         @Override
         public void writeFields(WireWriter writer) {
             writer.writeByte(7).writeLong(transactionId).writeCollection(changes, MetadataChange::writeTo);
+        }
+    }
+
+    /** Applies {@code command} only if {@code conditions} hold. It needs feature level 2. */
+    record Conditional(EntryConditions conditions, Command command) implements Command {
+        @Override
+        public void writeFields(WireWriter writer) {
+            command.writeTo(conditions.writeTo(writer.writeByte(30)));
         }
     }
 

@@ -113,6 +113,10 @@ public final class Planner {
                 }
             }
             case Command.Tick() -> {}
+            case Command.Conditional conditional -> {
+                conditional.conditions().requireSatisfied(getMetadata());
+                return applyCommand(conditional.command(), timeMillis);
+            }
             case Command.SetNodeState set -> nodes.setNodeState(set, timeMillis);
             case Command.RecordLogPosition position ->
                 nodes.recordActivity(position.nodeName(), position.incarnation(), position.logPosition());

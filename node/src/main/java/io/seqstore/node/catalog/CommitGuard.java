@@ -1,4 +1,10 @@
 package io.seqstore.node.catalog;
+import java.util.concurrent.CompletableFuture;
+import io.seqstore.controller.state.Command;
+import io.seqstore.controller.ControllerClient;
+import io.seqstore.common.Release;
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.metadata.ClusterMetadata;
 
@@ -9,4 +15,21 @@ public interface CommitGuard {
 
     /** Throws unless the credential has the same privileges in {@code metadata} as when the request was authorized. */
     void requireValid(ClusterMetadata metadata);
+
+    /** As {@link #requireValid}, and returns the conditions under which that stays true. */
+    default EntryConditions createConditions(ClusterMetadata metadata) {
+        requireValid(metadata);
+        return EntryConditions.NONE;
+    }
+
+    /** Commits {@code command} unless the credential has changed since the request was authorized. */
+    default CompletableFuture<ClusterMetadata> executeCommand(ControllerClient controller, Command command) {
+        return controller.fetchLatestMetadata().thenCompose(metadata -> {
+            EntryConditions conditions = createConditions(metadata);
+            return controller.executeCommand(
+                    FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0
+                            ? new Command.Conditional(conditions, command)
+                            : command);
+        });
+    }
 }

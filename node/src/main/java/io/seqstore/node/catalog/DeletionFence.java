@@ -125,16 +125,16 @@ final class DeletionFence {
                     selected,
                     minimumVersion,
                     // The caller may have no privilege on the index behind an alias.
-                    "Their index is being deleted; its name is free once a node returns or is removed");
+                    "Their index is being deleted; its name is free once one of them returns or all are removed");
             return createRemovals(metadata, selected);
         }
 
-        /** Throws unless each in-sync set has a node that holds {@code minimumVersion}, or that an operator removed. */
+        /** Throws unless each in-sync set has a node that holds {@code minimumVersion}, or only nodes that an operator removed. */
         private void requireConfirmation(
                 ClusterMetadata metadata, List<Deletion> selected, long minimumVersion, String consequence) {
             Predicate<List<String>> isUnconfirmed = nodeNames -> nodeNames.stream()
-                    .noneMatch(name -> confirmedVersionsByNode.getOrDefault(name, -1L) >= minimumVersion
-                            || metadata.findNode(name) == null);
+                    .noneMatch(name -> confirmedVersionsByNode.getOrDefault(name, -1L) >= minimumVersion)
+                    && nodeNames.stream().anyMatch(name -> metadata.findNode(name) != null);
             Set<String> queriedNodes = selected.stream()
                     .flatMap(deletion -> deletion.nodeSets.stream())
                     .filter(isUnconfirmed)

@@ -1,4 +1,5 @@
 package io.seqstore.node.catalog;
+import io.seqstore.common.metadata.EntryKey;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,6 +32,10 @@ public final class EntryType<T> {
 
     public String getKind() {
         return kind;
+    }
+
+    public EntryKey getKey(String name) {
+        return new EntryKey(kind, name);
     }
 
     public @Nullable T findValue(ClusterMetadata metadata, String name) {

@@ -1,4 +1,5 @@
 package io.seqstore.node.catalog;
+import org.jspecify.annotations.Nullable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -121,6 +122,16 @@ public final class IndexNames {
     /** Returns a pattern that matches every name to which {@code dateMathName} can resolve. */
     static String toWildcardPattern(String dateMathName) {
         return replacePlaceholders(dateMathName, _ -> "*");
+    }
+
+    /** Returns a pattern that matches every name that rollovers derive from {@code providedName}, or null if they derive none. */
+    static @Nullable String findSuccessorPattern(String providedName) {
+        Matcher matcher = NUMBERED_NAME.matcher(providedName);
+        if (!matcher.matches() || providedName.startsWith(BACKING_INDEX_PREFIX)) {
+            return null;
+        }
+        String pattern = matcher.group(1) + "*" + matcher.group(3);
+        return matcher.group(3).isEmpty() ? pattern : toWildcardPattern(pattern);
     }
 
     private static String replacePlaceholders(String dateMathName, Function<MatchResult, String> replacer) {

@@ -84,6 +84,7 @@ public final class IndexPlanner {
         // A policy resolves the stored name again without a caller, so every possible result must be allowed now.
         boolean keepsDateMath =
                 !name.equals(providedName) && isAllowed.test(IndexNames.toWildcardPattern(providedName));
+        authorizeSuccessors(keepsDateMath ? providedName : name, definition.settings(), isAllowed);
         addIndex(name, keepsDateMath ? definition.withSetting(PROVIDED_NAME_KEY, providedName) : definition);
         definition
                 .aliases()
@@ -94,6 +95,18 @@ public final class IndexPlanner {
                         name,
                         options));
         return name;
+    }
+
+    /**
+     * Throws a 403 if {@code settings} let a policy, which acts without a caller, derive a name that {@code isAllowed} refuses.
+     *
+     * @param providedName the name of the index, with its date math if a rollover repeats that
+     */
+    public static void authorizeSuccessors(String providedName, Map<String, String> settings, Predicate<String> isAllowed) {
+        String pattern = IndexNames.findSuccessorPattern(providedName);
+        if (pattern != null && !settings.getOrDefault(LifecycleService.ROLLOVER_ALIAS_KEY, "").isEmpty()) {
+            IndexResolver.checkAuthorization(isAllowed, pattern);
+        }
     }
 
     public void createDataStream(String name) {

@@ -1,4 +1,5 @@
 package io.seqstore.node.catalog;
+import java.util.function.BiConsumer;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
@@ -37,11 +38,14 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                         .forEach(member -> membersByIndexAndName
                                 .computeIfAbsent(member.indexName(), _ -> new HashMap<>())
                                 .put(name, member)),
-                name -> listMembers(name)
+                (name, isMatchedByPattern) -> listMembers(name)
                         .forEach(member -> membersByIndexAndName.computeIfPresent(member.indexName(), (_, members) -> {
-                            // An alias with a filter is not the whole index, so the other names still select it.
+                            // As in Elasticsearch, other names still select the indices of an alias that is excluded by name.
+                            boolean excludesIndex = isMatchedByPattern
+                                    ? member.filterJson() == null
+                                    : name.equals(member.indexName()) || IndexGroup.isDataStream(metadata, name);
                             members.remove(name);
-                            return member.filterJson() == null || members.isEmpty() ? null : members;
+                            return excludesIndex || members.isEmpty() ? null : members;
                         })));
         Set<String> indexNames = membersByIndexAndName.keySet();
         Map<String, Set<String>> filtersByIndex = new HashMap<>();
@@ -64,7 +68,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
     /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */
     public Set<String> resolveNames(@Nullable String expression) {
         Set<String> names = new TreeSet<>();
-        visitNames(expression, names::add, names::remove);
+        visitNames(expression, names::add, (name, _) -> names.remove(name));
         return names;
     }
 
@@ -103,12 +107,12 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         }
     }
 
-    private void visitNames(@Nullable String expression, Consumer<String> include, Consumer<String> exclude) {
+    private void visitNames(@Nullable String expression, Consumer<String> include, BiConsumer<String, Boolean> exclude) {
         for (String part : (expression == null || expression.isEmpty() ? "*" : expression).split(",")) {
             boolean isExclusion = part.startsWith("-");
             String name = part.equals("_all") ? "*" : IndexNames.resolveDateMath(part.substring(isExclusion ? 1 : 0));
             if (isExclusion) {
-                expandPattern(name, true).forEach(exclude);
+                expandPattern(name, true).forEach(match -> exclude.accept(match, Wildcards.isPattern(name)));
             } else if (Wildcards.isPattern(name)) {
                 Set<String> matches = options.expandOpen()
                         ? expandPattern(name, options.expandHidden() || name.startsWith("."))

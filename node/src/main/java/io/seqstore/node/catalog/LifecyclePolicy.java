@@ -106,7 +106,12 @@ public record LifecyclePolicy(
     static long getAgeOriginMillis(IndexMetadata index) {
         return Math.max(
                 index.settings().get(ROLLOVER_DATE),
-                Math.max(index.creationTimeMillis(), index.settings().get(START_DATE)));
+                getStartMillis(index));
+    }
+
+    /** Returns the time from which the age of a rollover condition counts. */
+    static long getStartMillis(IndexMetadata index) {
+        return Math.max(index.creationTimeMillis(), index.settings().get(START_DATE));
     }
 
     static LifecyclePolicy parse(JsonNode json) {

@@ -90,6 +90,11 @@ public record RolloverConditions(List<Condition> conditions) {
         return new RolloverConditions(extended);
     }
 
+    boolean reachesAnyAge(long ageMillis) {
+        return conditions.stream()
+                .anyMatch(condition -> condition.measure == Measure.AGE && ageMillis >= condition.threshold);
+    }
+
     Evaluation evaluateIndex(long ageMillis, List<CopyStatistics> copies) {
         List<CopyStatistics> primaries =
                 copies.stream().filter(copy -> copy.status().primary()).toList();

@@ -101,7 +101,7 @@ public final class RolloverService {
         }
         String plannedName = previewSuccessor(metadata, request, source, isAllowed);
         RolloverConditions.Evaluation evaluation = request.conditions.evaluateIndex(
-                FaultPoints.getWallClockMillis() - source.creationTimeMillis(),
+                computeAgeMillis(source, request.conditions),
                 admin.getCopyStatistics(List.of(source)).join());
         if (request.isDryRun || !evaluation.isSatisfied()) {
             return new Result(source.name(), plannedName, false, evaluation.results());
@@ -118,6 +118,16 @@ public final class RolloverService {
         }
         catalog.commitPlan(planner -> planSwitch(planner, request, source, successorName), request.acceptsDataLoss);
         return new Result(source.name(), successorName, true, evaluation.results());
+    }
+
+    /** The other clocks can only lower the age, so they are sampled only if the local one satisfies a condition. */
+    private long computeAgeMillis(IndexMetadata index, RolloverConditions conditions) {
+        long startMillis = LifecyclePolicy.getStartMillis(index);
+        long ageMillis = FaultPoints.getWallClockMillis() - startMillis;
+        if (conditions.reachesAnyAge(ageMillis)) {
+            ageMillis = catalog.getMetadataAccess().sampleClocks().earliestMillis() - startMillis;
+        }
+        return Math.max(0, ageMillis);
     }
 
     /** Returns why a policy cannot create the successor of {@code source}, the write index of {@code groupName}, or null. */

@@ -40,6 +40,15 @@ class IndexResolverTest {
     }
 
     @Test
+    void keepsIndicesThatAPatternSelectsWhenTheirAliasIsExcluded() {
+        assertThat(resolveIndices("logs-p*,-both", Map.of())).containsExactly("logs-plain");
+        assertThat(resolveIndices("logs-p*,b*,-both", Map.of())).containsExactly("logs-plain");
+        assertThat(resolveIndices("both,-secret", Map.of())).containsExactly("logs-plain");
+        assertThat(resolveIndices("logs-p*,-b*", Map.of())).isEmpty();
+        assertThat(resolveIndices(".ds-*,-logs-app", Map.of())).isEmpty();
+    }
+
+@Test
     void authorizesConcreteIndicesAndDataStreams() {
         IndexResolver resolver = new IndexResolver(
                 metadata, IndexOptions.DEFAULT, name -> name.startsWith("logs-") || name.equals("both"));

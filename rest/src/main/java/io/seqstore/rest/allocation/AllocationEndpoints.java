@@ -1,4 +1,5 @@
 package io.seqstore.rest.allocation;
+import io.seqstore.common.metadata.EntryConditions;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -59,8 +60,7 @@ public final class AllocationEndpoints {
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/drain/{node}")
                 .handleAsync(request -> endpoints.renderLatest(metadata -> renderDrainStatus(metadata, request)));
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,DELETE", "/_cluster/drain/{node}")
-                .handleAsync(request -> controller
-                        .executeCommand(new Command.SetDraining(
+                .handleAsync(request -> request.getAuthorizer().executeCommand(controller, new Command.SetDraining(
                                 getNodeName(request), request.getMethod().equals("PUT")))
                         .thenApply(metadata -> RestResponse.ofJson(renderDrainStatus(metadata, request))));
         router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", "/_cluster/nodes/{node}")
@@ -82,7 +82,7 @@ public final class AllocationEndpoints {
         return controller
                 .fetchLatestMetadata()
                 .thenCompose(metadata -> RerouteParser.parseCommand(admin, metadata, body))
-                .thenCompose(controller::executeCommand)
+                .thenCompose(command -> request.getAuthorizer().executeCommand(controller, command))
                 .thenApply(metadata -> RestResponse.ofAcknowledged());
     }
 
@@ -98,7 +98,7 @@ public final class AllocationEndpoints {
                         throw StoreException.ofIllegalArgument("node [" + nodeName
                                 + "] is a voting controller: first call DELETE /_cluster/controllers/" + nodeName);
                     }
-                    return controller.executeCommand(new Command.RemoveNode(nodeName));
+                    return request.getAuthorizer().executeCommand(controller, new Command.RemoveNode(nodeName));
                 })
                 .thenApplyAsync(metadata -> renderRemoval(metadata, nodeName));
     }
@@ -120,14 +120,15 @@ public final class AllocationEndpoints {
         return controller
                 .fetchLatestMetadata()
                 .thenCompose(metadata -> {
+                    EntryConditions conditions = request.getAuthorizer().createConditions(metadata);
                     NodeMetadata node = metadata.getNode(getNodeName(request));
                     if (request.getMethod().equals("DELETE")) {
-                        return controller.changeVoters(null, node.name());
+                        return controller.changeVoters(null, node.name(), conditions);
                     } else if (!node.isLive() || !node.descriptor().hasControllerRole()) {
                         throw StoreException.ofIllegalArgument(
                                 "node [" + node.name() + "] is not a live node with the controller role");
                     }
-                    return controller.changeVoters(node.getAddress(), null);
+                    return controller.changeVoters(node.getAddress(), null, conditions);
                 })
                 .thenApply(this::renderMembership);
     }

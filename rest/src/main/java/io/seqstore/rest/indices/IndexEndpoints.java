@@ -1,4 +1,5 @@
 package io.seqstore.rest.indices;
+import io.seqstore.node.catalog.IndexPlanner;
 
 import static java.util.Objects.requireNonNull;
 
@@ -241,6 +242,10 @@ public final class IndexEndpoints {
         // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
         boolean isConfirmed = changeIndices(request, (_, index) -> {
             removedKeys.forEach(key -> UnsupportedSettings.rejectReset(index.settings(), key));
+            IndexPlanner.authorizeSuccessors(
+                    index.settings().getValues().getOrDefault(IndexPlanner.PROVIDED_NAME_KEY, index.name()),
+                    values,
+                    request::isIndexAllowed);
             return List.of(new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys));
         });
         return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("acknowledged", isConfirmed));

@@ -1,4 +1,9 @@
 package io.seqstore.rest.security;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.util.List;
+import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
@@ -73,6 +78,22 @@ record Caller(
             throw new StoreException(
                     503, ERROR_TYPE, "the password or roles of [" + name + "] changed during the request; retry");
         }
+    }
+
+    @Override
+    public EntryConditions createConditions(ClusterMetadata metadata) {
+        requireValid(metadata);
+        return secretHash == null ? EntryConditions.NONE : EntryConditions.ofVersions(metadata, listEntryKeys(metadata));
+    }
+
+    /** Returns the entries from which a stored credential gets its privileges, the absent roles of a user included. */
+    List<EntryKey> listEntryKeys(ClusterMetadata metadata) {
+        if (apiKeyId != null) {
+            return List.of(SecurityEntries.API_KEYS.getKey(apiKeyId));
+        }
+        List<String> roleNames = requireNonNull(SecurityEntries.USERS.findValue(metadata, name)).roles();
+        return Stream.concat(Stream.of(SecurityEntries.USERS.getKey(name)), roleNames.stream().map(SecurityEntries.ROLES::getKey))
+                .toList();
     }
 
     /** Returns this caller if it may use routes of {@code privilege}. Their handlers authorize each index. */

@@ -1,4 +1,6 @@
 package io.seqstore.tests.faults;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +48,37 @@ class LifecycleClockIT {
                     .allMatch(
                             response -> response.requireSuccess().path("count").asInt() == 2);
             scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    @Test
+    void keepsIndexThatWasRestoredWhileTheLeadersClockWasBehind(@TempDir Path repository) throws Exception {
+        TestCluster.Builder builder = TestCluster.builder(3)
+                .withSetting("indices.lifecycle.poll_interval", "500ms")
+                .withSetting("path.repo", repository.toString());
+        try (FaultScenario scenario = FaultScenario.start(builder, new WorkloadOptions())) {
+            String leader = scenario.findControllerLeader("node-1");
+            JsonClient client = scenario.cluster.getClient(leader);
+            putPolicy(client, "one-day", "\"delete\":{\"min_age\":\"1d\",\"actions\":{\"delete\":{}}}");
+            putPolicy(client, "one-second", "\"delete\":{\"min_age\":\"1s\",\"actions\":{\"delete\":{}}}");
+            createIndex(client, "old", "one-day");
+            client.put("/old/_settings", Map.of("index.lifecycle.start_date", 1)).requireSuccess();
+            client.put("/_snapshot/backup", Map.of("type", "fs", "settings", Map.of("location", repository.toString())))
+                    .requireSuccess();
+            client.put("/_snapshot/backup/first?wait_for_completion=true", Map.of("indices", "old"))
+                    .requireSuccess();
+
+            scenario.injectFault(new Fault.ClockJump(-TWO_DAYS_MILLIS), leader);
+            client.post(
+                            "/_snapshot/backup/first/_restore?wait_for_completion=true",
+                            Map.of("rename_pattern", "old", "rename_replacement", "restored"))
+                    .requireSuccess();
+            scenario.injectFault(new Fault.None(), leader);
+            createIndex(client, "expiring", "one-second");
+            Polling.waitUntil(
+                    "the policies have run", () -> client.get("/expiring").status() == 404);
+
+            assertThat(client.get("/restored").status()).isEqualTo(200);
         }
     }
 

@@ -1,15 +1,26 @@
-# known-47: A cut-off node accepts a revoked credential
+# known-47: A cut-off node accepted a revoked credential
 
 Found by a review of the documented limits. A node without a link to the controllers accepted a deleted user until it
-reconnected.
+reconnected, and the deletion succeeded.
 
-**Cause.** It learned of revocations only from the controllers.
+**Cause.** It learned of revocations only from the controllers, and shards keep serving without them.
 
-**Fix.** Partial. The revoking node announces the changed entries to every node, absent ones included. A node whose metadata
-lacks an announced change answers 503 to that credential, and serves all others.
+| Option | Outcome |
+|---|---|
+| Announce the change to every node | Built first. It fails for a node that the revoking node cannot reach either. |
+| Fail a revocation that any node misses | Rejected: it stops no node, and one dead node would fail every revocation. |
+| A lease from the controller leader | Rejected: every secured cluster would stop without a quorum. |
+| A lease from the leader or from half of the data nodes, and an announcement to more than half | Chosen (`Revocations`) |
 
-**Remains.** A node that the revoking node cannot reach either. It cannot tell a partition from the failure of most
-controllers, in which its shards must keep serving. A lease would end that for every secured cluster, and failing the
-revocation would not stop the node.
+**Fix.** Both sets have a node in common, so a cut-off node either learns of the change at its next renewal or has no lease.
+A revocation that some node misses waits for one lease, 5 s. A changed credential gets 503 there, and all others are served. A
+deletion of keys by name announces the name, because its repetition finds no ids.
 
-**Test.** `CredentialPartitionIT`, whose last assertion is expected to fail.
+**Cost.** A node that reaches neither a quorum nor half of the data nodes serves only `admin`; most shards with replicas are
+then unavailable there anyway. With a node down, a revocation takes 5 to 11 s, and with half of the data nodes down it is stored
+but gets 503. A busy node asks the leader every 1.5 s, and the first request after 5 s of silence waits for it.
+
+**Remains.** The majorities need not overlap if the set of data nodes changed during the partition. Below feature level 2
+nothing is announced, and a node that was cut off before the finalization has no lease.
+
+**Test.** `CredentialPartitionIT`; `CredentialVersionsTest`.

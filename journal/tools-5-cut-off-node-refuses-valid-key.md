@@ -8,7 +8,7 @@ Found by the independent test of the operator's tools. Some shippers discard the
 
 **Cost.** A wrong credential takes a round trip to the leader, which concurrent requests share.
 
-**Remains.** A 403 for one index still comes from local metadata if the node missed the announcement. A removed node that
-still runs is not in `unconfirmed_nodes`.
+A 403 for one index comes from local metadata, but the lease of known-47 turns it into a 503 within 5 s of a change of the
+role. That lease also ends on a removed node that still runs, which `unconfirmed_nodes` cannot name.
 
 **Test.** `CredentialPartitionIT`.

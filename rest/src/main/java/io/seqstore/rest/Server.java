@@ -1,4 +1,5 @@
 package io.seqstore.rest;
+import io.seqstore.rest.security.Revocations;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.StoreException;
@@ -86,16 +87,17 @@ public final class Server implements AutoCloseable {
         int processorCount = settings.get(NodeSettings.NODE_PROCESSORS);
         Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
         RolloverService rollover = new RolloverService(catalog, node.getAdminService());
-        HttpLimits limits = HttpLimits.from(settings);
+        Revocations revocations = new Revocations(node, catalog.getMetadataAccess());
+HttpLimits limits = HttpLimits.from(settings);
         services = new HttpServices(
                 new Router(),
-                requireMembership(security.createRequestFilter(catalog.getMetadataAccess())),
+                requireMembership(security.createRequestFilter(catalog.getMetadataAccess(), revocations)),
                 limits,
                 RequestResources.createForWrites(limits, processorCount),
                 RequestResources.createForReads(limits, processorCount),
                 new HttpStatistics(),
                 node.getTransport().getBusyPolling());
-        registerEndpoints(catalog, rollover);
+        registerEndpoints(catalog, rollover, revocations);
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
         httpServer = new HttpServer(address, processorCount, security.createHttpTls(), services);
@@ -104,7 +106,7 @@ public final class Server implements AutoCloseable {
         LOGGER.info("node [{}] serves HTTP on {}", node.getName(), getHttpEndpoint());
     }
 
-    private void registerEndpoints(Catalog catalog, RolloverService rollover) {
+    private void registerEndpoints(Catalog catalog, RolloverService rollover, Revocations revocations) {
         Router router = services.router();
         MetadataAccess metadataAccess = catalog.getMetadataAccess();
         NodeStatistics nodeStatistics = new NodeStatistics(node, services.statistics());
@@ -128,7 +130,7 @@ public final class Server implements AutoCloseable {
                 .register(router);
         new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
         SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
-        new SecurityEndpoints(metadataAccess).register(router);
+        new SecurityEndpoints(metadataAccess, revocations).register(router);
         new SnapshotEndpoints(new SnapshotService(node, catalog)).register(router);
         new AliasEndpoints(catalog).register(router);
         new TemplateEndpoints(metadataAccess).register(router);

@@ -225,9 +225,11 @@ public sealed interface Command {
         /** Exceeds the number of versions, incarnations, ids and terms that the lost changes can have assigned. */
         static final long SKIPPED_COUNT = 10_000_000;
 
+        public static final String ENTRY_KIND = "accepted_metadata_loss";
+
         /** Names the metadata entry that records this command. */
         EntryKey getEntryKey() {
-            return new EntryKey("accepted_metadata_loss", Long.toHexString(acceptanceId));
+            return new EntryKey(ENTRY_KIND, Long.toHexString(acceptanceId));
         }
 
         public boolean isAppliedIn(ClusterMetadata metadata) {

@@ -3,7 +3,6 @@ package io.seqstore.node.catalog;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireWriter;
@@ -17,12 +16,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,8 +38,6 @@ public final class MetadataAccess {
 
     private final ControllerClient controller;
     private final Transport transport;
-    /** The entries that a peer has announced as changed, with a metadata version that has the change. */
-    private final Map<EntryKey, Long> announcedVersions = new ConcurrentHashMap<>();
 
     private record PeerState(String nodeName, long metadataVersion, long wallClockMillis) {}
 
@@ -52,15 +46,8 @@ public final class MetadataAccess {
         this.transport = transport;
         transport.registerHandler(WAIT_FOR_VERSION_MESSAGE, message -> {
             long version = message.getPayload().readVarLong();
-            List<EntryKey> changedKeys =
-                    message.getPayload().hasRemaining() ? message.getPayload().readList(EntryKey::readFrom) : List.of();
-            changedKeys.forEach(key -> announcedVersions.merge(key, version, Math::max));
-            announcedVersions
-                    .values()
-                    .removeIf(announced -> announced <= getMetadata().getVersion());
             message.respondWhenComplete(controller
-                    .waitForMetadata(
-                            metadata -> !changedKeys.isEmpty() || metadata.getVersion() >= version, PEER_TIMEOUT)
+                    .waitForMetadata(metadata -> metadata.getVersion() >= version, PEER_TIMEOUT)
                     .thenApply(metadata -> new WireWriter()
                             .writeVarLong(metadata.getVersion())
                             .writeLong(FaultPoints.getWallClockMillis())));
@@ -174,26 +161,16 @@ public final class MetadataAccess {
         return false;
     }
 
-    /**
-     * Tells every other node, the absent ones included, that the local metadata has changed {@code keys}. Returns the nodes that do not confirm it. Blocks.
-     */
-    public List<String> announceChange(List<EntryKey> keys) {
-        long version = getMetadata().getVersion();
-        List<NodeMetadata> peers = listPeers(_ -> true);
-        Set<String> unconfirmedNames =
-                peers.stream().map(NodeMetadata::name).collect(Collectors.toCollection(TreeSet::new));
-        Futures.collectSuccesses(
-                        peers,
-                        peer -> queryPeer(
-                                peer, version, keys, peer.isReachable() ? REQUIRED_NODE_TIMEOUT : PEER_TIMEOUT))
-                .join()
-                .forEach(peer -> unconfirmedNames.remove(peer.nodeName));
-        return List.copyOf(unconfirmedNames);
-    }
-
-    /** Returns whether a peer has announced a change of the entry that {@code metadata} lacks. */
-    public boolean isOutdated(ClusterMetadata metadata, EntryType<?> type, String name) {
-        return announcedVersions.getOrDefault(new EntryKey(type.getKind(), name), 0L) > metadata.getVersion();
+    /** Returns the other nodes that do not confirm the local metadata, the absent ones included. Blocks. */
+    public List<String> listUnconfirmedNodes() {
+        Set<String> nodeNames =
+                listPeers(_ -> true).stream().map(NodeMetadata::name).collect(Collectors.toSet());
+        Set<String> confirmedNames =
+                findNodesWithVersion(nodeNames, getMetadata().getVersion());
+        return nodeNames.stream()
+                .filter(name -> !confirmedNames.contains(name))
+                .sorted()
+                .toList();
     }
 
     /** Returns those of {@code nodeNames} that reach {@code minimumVersion} in time. Blocks. */
@@ -222,19 +199,15 @@ public final class MetadataAccess {
     /** Returns the states of the peers that reach {@code minimumVersion} in time. */
     private CompletableFuture<List<PeerState>> queryPeers(
             List<NodeMetadata> peers, long minimumVersion, Duration timeout) {
-        return Futures.collectSuccesses(peers, peer -> queryPeer(peer, minimumVersion, List.of(), timeout));
-    }
-
-    /** A peer that has recorded {@code changedKeys} answers without {@code version}, unless it runs release 0.2.0. */
-    private CompletableFuture<PeerState> queryPeer(
-            NodeMetadata peer, long version, List<EntryKey> changedKeys, Duration timeout) {
-        return transport
-                .request(
-                        peer.getAddress(),
-                        Lane.SEARCH,
-                        WAIT_FOR_VERSION_MESSAGE,
-                        new WireWriter().writeVarLong(version).writeCollection(changedKeys, EntryKey::writeTo),
-                        timeout)
-                .thenApply(reader -> new PeerState(peer.name(), reader.readVarLong(), reader.readLong()));
+        return Futures.collectSuccesses(
+                peers,
+                peer -> transport
+                        .request(
+                                peer.getAddress(),
+                                Lane.SEARCH,
+                                WAIT_FOR_VERSION_MESSAGE,
+                                new WireWriter().writeVarLong(minimumVersion),
+                                timeout)
+                        .thenApply(reader -> new PeerState(peer.name(), reader.readVarLong(), reader.readLong())));
     }
 }

@@ -22,6 +22,8 @@ public final class MessageTypes {
     public static final int SCAN_FIELDS = 97;
     public static final int READ_RECORDED_FIELDS = 98;
     public static final int NODE_STATISTICS = 121;
+    public static final int ANNOUNCE_CREDENTIALS = 130;
+    public static final int READ_CREDENTIAL_VERSIONS = 131;
     public static final int SNAPSHOT_SHARD = 140;
     public static final int RESTORE_SHARD = 141;
     public static final int VERIFY_REPOSITORY = 142;

@@ -32,6 +32,7 @@ final class Authenticator implements RequestFilter {
 
     private final String adminHash;
     private final MetadataAccess metadataAccess;
+    private final Revocations revocations;
     private final String cacheSalt = Secrets.generateSecret();
     private final AsyncCache<PasswordCheck, Boolean> passwordChecks =
             Caffeine.newBuilder().maximumSize(MAX_CACHED_PASSWORD_CHECKS).buildAsync();
@@ -49,7 +50,8 @@ final class Authenticator implements RequestFilter {
                         "more than " + MAX_QUEUED_PASSWORD_CHECKS + " password checks are waiting");
             });
 
-    Authenticator(String adminHash, MetadataAccess metadataAccess) {
+    Authenticator(String adminHash, MetadataAccess metadataAccess, Revocations revocations) {
+this.revocations = revocations;
         this.adminHash = adminHash;
         this.metadataAccess = metadataAccess;
     }
@@ -99,26 +101,21 @@ final class Authenticator implements RequestFilter {
             RestRequest request,
             Privilege privilege,
             Function<ClusterMetadata, CompletableFuture<Caller>> authentication) {
-        return CompletableFuture.completedFuture(getMetadata())
-                .thenCompose(authentication)
-                .thenApply(caller -> caller.authorizeRoute(privilege))
-                .exceptionallyCompose(
-                        failure -> StoreException.from(failure).getType().equals(Caller.ERROR_TYPE)
-                                ? metadataAccess
-                                        .fetchConfirmedMetadata()
-                                        .thenComposeAsync(authentication, request.getEventLoop())
-                                        .thenApply(caller -> caller.authorizeRoute(privilege))
-                                : CompletableFuture.failedFuture(failure));
+        Function<ClusterMetadata, CompletableFuture<Authorizer>> authorization = metadata -> authentication
+                .apply(metadata)
+                .thenApply(caller -> {
+                    revocations.requireCurrent(metadata, caller.listEntryKeys(metadata));
+                    return caller.authorizeRoute(privilege);
+                });
+        CompletableFuture<?> lease = revocations.confirmLease();
+        return lease.thenComposeAsync(
+                        _ -> authorization.apply(getMetadata()), lease.isDone() ? Runnable::run : request.getEventLoop())
+                .exceptionallyCompose(failure -> StoreException.from(failure).getType().equals(Caller.ERROR_TYPE)
+                        ? metadataAccess.fetchConfirmedMetadata().thenComposeAsync(authorization, request.getEventLoop())
+                        : CompletableFuture.failedFuture(failure));
     }
 
-    private void requireCurrent(ClusterMetadata metadata, EntryType<?> type, String name) {
-        if (metadataAccess.isOutdated(metadata, type, name)) {
-            throw new StoreException(
-                    503,
-                    Caller.ERROR_TYPE,
-                    "this node has not received the last change of " + type.getKind() + " [" + name + "]");
-        }
-    }
+    
 
     private Caller authenticateAdmin(String password) {
         if (!Secrets.matchesSecret(password, adminHash)) {
@@ -143,8 +140,7 @@ final class Authenticator implements RequestFilter {
                     if (user == null || !matches) {
                         throw createUserError(name);
                     }
-                    requireCurrent(metadata, SecurityEntries.USERS, name);
-                    user.roles().forEach(roleName -> requireCurrent(metadata, SecurityEntries.ROLES, roleName));
+                    
                     return Caller.ofUser(metadata, name, user);
                 });
     }
@@ -154,7 +150,7 @@ final class Authenticator implements RequestFilter {
         if (key == null || !Secrets.matchesSecret(secret, key.secretHash())) {
             throw createUnauthorizedError("unable to authenticate API key [" + id + "]");
         }
-        requireCurrent(metadata, SecurityEntries.API_KEYS, id);
+        
         return Caller.ofApiKey(id, key);
     }
 

@@ -61,10 +61,10 @@ public final class NodeSecurity {
         return directory == null ? null : directory.createHttpTls();
     }
 
-    public RequestFilter createRequestFilter(MetadataAccess metadataAccess) throws IOException {
+    public RequestFilter createRequestFilter(MetadataAccess metadataAccess, Revocations revocations) throws IOException {
         RequestFilter authenticator = directory == null
                 ? RequestFilter.ALLOW_ALL
-                : new Authenticator(directory.readAdminHash(), metadataAccess);
+                : new Authenticator(directory.readAdminHash(), metadataAccess, revocations);
         return (request, privilege) -> {
             browserGuard.checkRequest(request);
             return authenticator.authenticate(request, privilege);

@@ -48,8 +48,10 @@ public final class SecurityEndpoints {
     private static final String API_KEY_PATH = "/_security/api_key";
 
     private final MetadataAccess metadataAccess;
+    private final Revocations revocations;
 
-    public SecurityEndpoints(MetadataAccess metadataAccess) {
+    public SecurityEndpoints(MetadataAccess metadataAccess, Revocations revocations) {
+this.revocations = revocations;
         this.metadataAccess = metadataAccess;
     }
 
@@ -119,8 +121,7 @@ public final class SecurityEndpoints {
                         body.has("roles")
                                 ? fields.getStrings("roles")
                                 : existing.map(User::roles).orElse(List.of()))));
-        return respondToChange(
-                USERS, List.of(name), 200, Json.MAPPER.createObjectNode().put("created", !existed));
+        return respondToChange(List.of(USERS.getKey(name)), existed, 200, Json.MAPPER.createObjectNode().put("created", !existed));
     }
 
     private RestResponse putRole(RestRequest request) {
@@ -129,7 +130,7 @@ public final class SecurityEndpoints {
         boolean existed = updateEntry(ROLES, name, existing -> Optional.of(role));
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putObject("role").put("created", !existed);
-        return respondToChange(ROLES, List.of(name), 200, response);
+        return respondToChange(List.of(ROLES.getKey(name)), existed, 200, response);
     }
 
     private RestResponse createApiKey(RestRequest request) {
@@ -152,10 +153,7 @@ public final class SecurityEndpoints {
                 expiration == null ? null : parseExpiration(expiration, nowMillis),
                 roles);
         updateEntry(API_KEYS, id, existing -> Optional.of(key));
-        return respondToChange(
-                API_KEYS,
-                List.of(id),
-                200,
+        return respondToChange(List.of(API_KEYS.getKey(id)), /* isRevocation= */ false, 200,
                 renderApiKey(id, key)
                         .put("api_key", secret)
                         .put("encoded", Base64.getEncoder().encodeToString((id + ":" + secret).getBytes(UTF_8))));
@@ -189,19 +187,22 @@ public final class SecurityEndpoints {
         }
         ObjectNode response = Json.MAPPER.createObjectNode().put("error_count", 0);
         response.putArray("previously_invalidated_api_keys");
-        Set<String> revokedIds = new HashSet<>(ids);
+        Set<EntryKey> revokedKeys = new HashSet<>(ids.stream().map(API_KEYS::getKey).toList());
+        if (name != null) {
+            revokedKeys.add(CredentialVersions.getApiKeyNameKey(name));
+        }
         metadataAccess.commitChanges(metadata -> {
             Map<String, ApiKey> keys = API_KEYS.getValues(metadata);
             keys.entrySet()
                     .removeIf(entry -> !ids.contains(entry.getKey())
                             && !entry.getValue().name().equals(name));
-            revokedIds.addAll(keys.keySet());
+            keys.keySet().forEach(id -> revokedKeys.add(API_KEYS.getKey(id)));
             keys.keySet().forEach(response.putArray("invalidated_api_keys")::add);
             return keys.keySet().stream()
                     .map(id -> API_KEYS.createChange(metadata, id, null))
                     .toList();
         });
-        return respondToChange(API_KEYS, revokedIds, 200, response);
+        return respondToChange(revokedKeys, /* isRevocation= */ true, 200, response);
     }
 
     private <T> RestResponse listEntries(
@@ -218,19 +219,14 @@ public final class SecurityEndpoints {
 
     private <T> RestResponse deleteEntry(EntryType<T> type, String name) {
         boolean existed = updateEntry(type, name, existing -> Optional.empty());
-        return respondToChange(
-                type,
-                List.of(name),
+        return respondToChange(List.of(type.getKey(name)), /* isRevocation= */ true,
                 existed ? 200 : 404,
                 Json.MAPPER.createObjectNode().put("found", existed));
     }
 
-    /** A node that this one cannot reach may serve without the controllers, and still grant what the change has revoked. */
-    private RestResponse respondToChange(EntryType<?> type, Collection<String> names, int status, ObjectNode response) {
-        metadataAccess
-                .announceChange(names.stream()
-                        .map(name -> new EntryKey(type.getKind(), name))
-                        .toList())
+    /** The local metadata has the change, because this node has committed it. */
+    private RestResponse respondToChange(Collection<EntryKey> keys, boolean isRevocation, int status, ObjectNode response) {
+        revocations.announceChange(metadataAccess.getMetadata(), keys, isRevocation)
                 .forEach(name -> response.withArrayProperty("unconfirmed_nodes").add(name));
         return RestResponse.ofJson(status, response);
     }

@@ -1,4 +1,10 @@
 package io.seqstore.tests.faults;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.harness.SecuredClients;
+import io.seqstore.tests.Polling;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import java.nio.file.Path;
 
 import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
@@ -87,6 +93,42 @@ class MetadataLossIT {
             acceptLoss(scenario.cluster);
             scenario.recoverCluster();
             scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    @Test
+    void acceptedLossRevivesNoRevokedCredential(@TempDir Path directory) throws Exception {
+        Path securityDirectory = directory.resolve("security");
+        runSeqstore("security", "init", "--output-dir", securityDirectory.toString(), "node-1", "controller-1", "controller-2", "controller-3")
+                .requireStatus(0);
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withDedicatedControllers()
+                .withHeap("256m")
+                .withSetting("security.directory", securityDirectory + "/{node}")
+                .create()) {
+            cluster.startNodes("node-1", "controller-1", "controller-2", "controller-3");
+            SecuredClients clients = new SecuredClients(cluster, securityDirectory);
+            JsonClient admin = clients.connectAdmin("node-1");
+            retryUntilSuccess("all nodes have joined", () -> admin.get("/_cluster/health?wait_for_nodes=4").requireSuccess());
+            List<String> names = List.of("deleted", "changed", "unchanged");
+            for (String name : names) {
+                admin.put("/_security/user/" + name, Map.of("password", "password")).requireSuccess();
+            }
+            retryUntilSuccess("controller-3 has the users", () -> clients.connectUser("controller-3", "unchanged:password").get("/").requireSuccess());
+            admin.put("/_security/role/last", "{}").requireSuccess();
+            cluster.killNodes("controller-3");
+            retryUntilSuccess("a controller leads", () -> admin.put("/_security/user/changed", Map.of("password", "another one")).requireSuccess());
+            admin.delete("/_security/user/deleted").requireSuccess();
+            cluster.killNodes("node-1", "controller-1", "controller-2");
+            replaceMachines(cluster, "controller-1", "controller-2");
+            cluster.startNodes("node-1", "controller-1", "controller-2", "controller-3");
+
+            acceptLoss(cluster);
+
+            Polling.waitUntil("only the unchanged user is accepted", () -> names.stream()
+                    .map(name -> clients.connectUser("controller-3", name + ":password").get("/").status())
+                    .toList()
+                    .equals(List.of(401, 401, 200)));
         }
     }
 

@@ -1,9 +1,9 @@
 package io.seqstore.tests.security;
+import com.fasterxml.jackson.databind.JsonNode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -24,7 +24,7 @@ class CredentialPartitionIT {
     @Test
     void judgesNoChangedCredentialByOldMetadata(@TempDir Path directory) throws Exception {
         Path securityDirectory = directory.resolve("security");
-        try (TestCluster cluster = TestCluster.builder(2)
+        try (TestCluster cluster = TestCluster.builder(3)
                         .withDedicatedControllers()
                         .withHeap("256m")
                         .withSetting("security.directory", securityDirectory + "/{node}")
@@ -45,7 +45,7 @@ class CredentialPartitionIT {
             JsonClient admin = clients.connectAdmin("node-1");
             Function<String, Integer> fetchStatus = name ->
                     clients.connectUser("node-2", name + ":password").get("/").status();
-            for (String name : List.of("revoked", "unchanged")) {
+            for (String name : List.of("revoked", "relayed", "unchanged")) {
                 Polling.waitUntil(
                         "the user is stored",
                         () -> admin.put("/_security/user/" + name, USER).isSuccessful());
@@ -57,21 +57,27 @@ class CredentialPartitionIT {
                     .forEach(name -> network.blockOneWay(name, "node-2"));
             admin.delete("/_security/user/revoked").requireSuccess();
             admin.put("/_security/user/new", USER).requireSuccess();
-            Polling.waitUntil(
-                    "node-2 has confirmed the revocation",
-                    () -> admin.delete("/_security/user/revoked").text().equals("{\"found\":false}"));
+            
 
             assertThat(Stream.of("revoked", "new", "unchanged").gather(Gatherers.mapConcurrent(3, fetchStatus)))
                     .containsExactly(503, 503, 200);
 
+            // Only node-3 can still pass a revocation on.
             network.blockOneWay("node-1", "node-2");
-            assertThat(admin.delete("/_security/user/unchanged")
-                            .requireSuccess()
-                            .path("unconfirmed_nodes")
-                            .toString())
+            assertThat(admin.delete("/_security/user/relayed").requireSuccess().path("unconfirmed_nodes"))
+                    .extracting(JsonNode::asText)
                     .contains("node-2");
-            KnownBug.expectFailure(
-                    "known-47", () -> assertThat(fetchStatus.apply("unchanged")).isNotEqualTo(200));
+            assertThat(Stream.of("relayed", "unchanged").gather(Gatherers.mapConcurrent(2, fetchStatus)))
+                    .containsExactly(503, 200);
+
+            network.blockOneWay("node-3", "node-2");
+            admin.delete("/_security/user/unchanged").requireSuccess();
+            assertThat(fetchStatus.apply("unchanged")).isEqualTo(503);
+            assertThat(clients.connectAdmin("node-2").get("/").status()).isEqualTo(200);
+
+            // Together, node-2 and node-3 could renew their leases.
+            network.blockOneWay("node-1", "node-3");
+            assertThat(admin.delete("/_security/user/new").text()).contains("the change is stored, but nodes");
         }
     }
 }

@@ -1,0 +1,137 @@
+package io.seqstore.rest.security;
+import java.util.stream.Stream;
+import java.util.Collection;
+import io.seqstore.common.metadata.EntryConditions;
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.wire.WireReader;
+
+import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.FileFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The changes of users, roles and keys that were announced to this node, each as the lowest version that its entry may have.
+ * They are kept apart from the metadata, which can be stale or rolled back. Thread-safe.
+ */
+final class CredentialVersions {
+    static final int MAX_RECORD_COUNT = 10_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(CredentialVersions.class);
+    private static final String API_KEY_NAME_KIND = "security_api_key_name";
+
+    private final Disk disk;
+    private final Path path;
+    private final Object fileLock = new Object();
+    private final Map<EntryKey, Long> minimumVersions = new ConcurrentHashMap<>();
+    private String clusterUuid = "";
+    /** Announcements up to this version may be missing. */
+    private long floorVersion = Long.MAX_VALUE;
+
+    CredentialVersions(Disk disk, Path path) {
+        this.disk = disk;
+        this.path = path;
+        try {
+            if (disk.exists(path)) {
+                WireReader reader = FileFormat.CLUSTER_STATE.readFile(disk, path);
+                clusterUuid = reader.readString();
+                floorVersion = reader.readLong();
+                minimumVersions.putAll(EntryConditions.readFrom(reader).versions());
+            }
+        } catch (IOException | CorruptDataException failure) {
+            LOGGER.warn("ignoring the unreadable file [{}]: {}", path, failure.toString());
+        }
+    }
+
+    /** Stands for all API keys with {@code name}, whose ids a repeated deletion no longer finds. */
+    static EntryKey getApiKeyNameKey(String name) {
+        return new EntryKey(API_KEY_NAME_KIND, name);
+    }
+
+    /** Returns for each key the version below which an entry differs from that in {@code metadata}. */
+    static Map<EntryKey, Long> computeMinimumVersions(ClusterMetadata metadata, Collection<EntryKey> keys) {
+        return keys.stream()
+                .distinct()
+                .collect(Collectors.toMap(key -> key, key -> listEntries(metadata, key)
+                        .mapToLong(MetadataEntry::version)
+                        .min()
+                        .orElse(metadata.getVersion())));
+    }
+
+    private static Stream<MetadataEntry> listEntries(ClusterMetadata metadata, EntryKey key) {
+        return key.kind().equals(API_KEY_NAME_KIND)
+                ? metadata.getEntries(SecurityEntries.API_KEYS.getKind()).stream()
+                        .filter(entry -> getNameKey(metadata, entry).equals(key))
+                : Stream.ofNullable(metadata.findEntry(key.kind(), key.name()));
+    }
+
+    private static EntryKey getNameKey(ClusterMetadata metadata, MetadataEntry apiKey) {
+        return getApiKeyNameKey(requireNonNull(SecurityEntries.API_KEYS.findValue(metadata, apiKey.name())).name());
+    }
+
+    /** Forgets the changes of another cluster, and starts the record of a new directory. */
+    synchronized void adoptCluster(ClusterMetadata metadata) {
+        if (!clusterUuid.equals(metadata.getClusterUuid())) {
+            if (!clusterUuid.isEmpty()) {
+                minimumVersions.clear();
+            }
+            clusterUuid = metadata.getClusterUuid();
+            floorVersion = metadata.getVersion();
+        }
+    }
+
+    /** Returns whether {@code metadata} lacks an announced change of the entry {@code key}. */
+    boolean isOutdated(ClusterMetadata metadata, EntryKey key) {
+        MetadataEntry entry = metadata.findEntry(key.kind(), key.name());
+        long minimumVersion = minimumVersions.getOrDefault(key, 0L);
+        if (entry != null && key.kind().equals(SecurityEntries.API_KEYS.getKind())) {
+            
+            minimumVersion = Math.max(minimumVersion, minimumVersions.getOrDefault(getNameKey(metadata, entry), 0L));
+        }
+        return (entry == null ? metadata.getVersion() : entry.version()) < minimumVersion;
+    }
+
+    synchronized void recordVersions(Map<EntryKey, Long> versions) {
+        versions.forEach((key, version) -> minimumVersions.merge(key, version, Math::max));
+        if (minimumVersions.size() > MAX_RECORD_COUNT) {
+            List<Long> sorted = minimumVersions.values().stream().sorted().toList();
+            // The newest announcement is kept whole, because this node is about to confirm it.
+            long droppedVersion = Math.min(sorted.get(sorted.size() - MAX_RECORD_COUNT - 1), sorted.getLast() - 1);
+            floorVersion = Math.max(floorVersion, droppedVersion);
+            minimumVersions.values().removeIf(version -> version <= droppedVersion);
+        }
+    }
+
+    /** Returns the changes after {@code metadataVersion}, or null if some may be missing. */
+    synchronized @Nullable Map<EntryKey, Long> findVersionsAfter(long metadataVersion) {
+        return metadataVersion < floorVersion
+                ? null
+                : minimumVersions.entrySet().stream()
+                        .filter(entry -> entry.getValue() > metadataVersion)
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    /** Makes the recorded changes durable. Blocks. */
+    void persistVersions() throws IOException {
+        synchronized (fileLock) {
+            disk.writeAtomically(path, encodeFile());
+        }
+    }
+
+    private synchronized byte[] encodeFile() {
+        return FileFormat.CLUSTER_STATE.encodeContent(
+                writer -> new EntryConditions(minimumVersions).writeTo(writer.writeString(clusterUuid).writeLong(floorVersion)));
+    }
+}

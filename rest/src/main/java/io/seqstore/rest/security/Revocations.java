@@ -1,0 +1,202 @@
+package io.seqstore.rest.security;
+
+import io.seqstore.common.Release;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryConditions;
+import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.state.Command;
+import io.seqstore.node.Node;
+import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.shard.Futures;
+import io.seqstore.node.shard.MessageTypes;
+import io.seqstore.storage.io.LocalDisk;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts a change of a user, role or key in force on nodes that reach no controller, from feature level 2 on. A change is announced
+ * to more than half of the data nodes. A node accepts stored credentials only under a lease, which it renews with the controller
+ * leader or with at least half of the data nodes. So it learns of the change, or its lease ends. Thread-safe.
+ */
+public final class Revocations {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Revocations.class);
+    private static final String FILE_NAME = "credential.versions";
+    private static final long LEADER_TIMEOUT_MILLIS = 500;
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(5);
+    /** Clocks run at slightly different rates. */
+    private static final long LEASE_MARGIN_MILLIS = 250;
+
+    private static final long REPAIR_RETRY_MILLIS = 1_000;
+
+    private final MetadataAccess metadataAccess;
+    private final Transport transport;
+    private final CredentialVersions versions;
+    private final CredentialLease lease = new CredentialLease(this::renewLease);
+
+    public Revocations(Node node, MetadataAccess metadataAccess) {
+        this.metadataAccess = metadataAccess;
+        transport = node.getTransport();
+        versions = new CredentialVersions(
+                new LocalDisk(), node.getSettings().get(NodeSettings.PATH_DATA).resolve(FILE_NAME));
+        transport.registerHandler(MessageTypes.ANNOUNCE_CREDENTIALS, message -> {
+            versions.recordVersions(EntryConditions.readFrom(message.getPayload()).versions());
+            message.respondWhenComplete(CompletableFuture.supplyAsync(this::persistVersions, Thread::startVirtualThread));
+        });
+        transport.registerHandler(MessageTypes.READ_CREDENTIAL_VERSIONS, message -> {
+            long version = message.getPayload().readVarLong();
+            Map<EntryKey, Long> changes = versions.findVersionsAfter(version);
+            if (changes == null) {
+                message.respondWithFailure(createUnavailableError("changes after version=" + version + " are unknown"));
+            } else {
+                message.respond(new EntryConditions(changes).writeTo(new WireWriter()));
+            }
+        });
+        node.getController().addListener((metadata, delta) -> {
+            versions.adoptCluster(metadata);
+            if (delta.changedEntries().stream()
+                    .anyMatch(entry -> entry.key().kind().equals(Command.AcceptMetadataLoss.ENTRY_KIND))) {
+                deleteRevivedEntries();
+            }
+        });
+    }
+
+    /** Completes once the node knows every revocation that has been reported as in force, or fails with status 503. */
+    CompletableFuture<?> confirmLease() {
+        return isEnabled(metadataAccess.getMetadata()) ? lease.confirmLease() : CompletableFuture.completedFuture(true);
+    }
+
+    /** Throws a status 503 error if {@code metadata} lacks an announced change of an entry. */
+    void requireCurrent(ClusterMetadata metadata, List<EntryKey> keys) {
+        for (EntryKey key : keys) {
+            if (versions.isOutdated(metadata, key)) {
+                throw createUnavailableError(
+                        "this node has not received the last change of " + key.kind() + " [" + key.name() + "]");
+            }
+        }
+    }
+
+    /**
+     * Announces the state of {@code keys} in {@code committed}, and returns the nodes that do not confirm it. Blocks.
+     *
+     * @param isRevocation true to return only once those accept no earlier state either, or to throw a status 503 error
+     */
+    List<String> announceChange(ClusterMetadata committed, Collection<EntryKey> keys, boolean isRevocation) {
+        if (!isEnabled(committed)) {
+            return metadataAccess.listUnconfirmedNodes();
+        }
+        var announcement = new EntryConditions(CredentialVersions.computeMinimumVersions(committed, keys));
+        List<NodeMetadata> confirmed = Futures.collectSuccesses(committed.getNodes(), node -> sendRequest(
+                                node,
+                                MessageTypes.ANNOUNCE_CREDENTIALS,
+                                announcement.writeTo(new WireWriter()),
+                                node.isReachable() ? ANNOUNCEMENT_TIMEOUT : PEER_TIMEOUT)
+                        .thenApply(_ -> node))
+                .join();
+        List<String> unconfirmedNames = committed.getNodes().stream()
+                .filter(node -> !confirmed.contains(node))
+                .map(NodeMetadata::name)
+                .toList();
+        if (isRevocation && !unconfirmedNames.isEmpty()) {
+            if (2 * listDataNodes(confirmed).size() <= listDataNodes(committed.getNodes()).size()) {
+                throw createUnavailableError("the change is stored, but nodes " + unconfirmedNames
+                        + " do not answer and may still accept the old credential; start or remove them, and repeat it");
+            }
+            Futures.runDelayed(CredentialLease.DURATION_MILLIS + LEASE_MARGIN_MILLIS, () -> CompletableFuture.completedFuture(true))
+                    .join();
+        }
+        return unconfirmedNames;
+    }
+
+    private CompletableFuture<?> renewLease() {
+        CompletableFuture<ClusterMetadata> confirmed = metadataAccess.fetchConfirmedMetadata();
+        return confirmed
+                .thenApply(_ -> true)
+                .orTimeout(LEADER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> false)
+                .thenCompose(isRenewed -> isRenewed ? CompletableFuture.completedFuture(true) : readVersionsFromDataNodes())
+                .thenCompose(isRenewed -> isRenewed ? CompletableFuture.completedFuture(true) : confirmed.thenApply(_ -> true));
+    }
+
+    /** Returns whether at least half of the data nodes have answered. */
+    private CompletableFuture<Boolean> readVersionsFromDataNodes() {
+        ClusterMetadata metadata = metadataAccess.getMetadata();
+        List<NodeMetadata> dataNodes = listDataNodes(metadata.getNodes());
+        return Futures.collectSuccesses(dataNodes, node -> sendRequest(
+                                node,
+                                MessageTypes.READ_CREDENTIAL_VERSIONS,
+                                new WireWriter().writeVarLong(metadata.getVersion()),
+                                PEER_TIMEOUT)
+                        .thenApply(EntryConditions::readFrom))
+                .thenApply(answers -> {
+                    answers.forEach(answer -> versions.recordVersions(answer.versions()));
+                    return 2 * answers.size() >= dataNodes.size();
+                });
+    }
+
+    /** Confirmed metadata lacks an announced change only after a loss. The new state of the entry is unknown, so it is deleted. */
+    private void deleteRevivedEntries() {
+        var _ = CompletableFuture.runAsync(() -> metadataAccess.commitChanges(this::planDeletions), Thread::startVirtualThread)
+                .exceptionally(failure -> {
+                    LOGGER.warn("cannot check the credentials for lost changes: {}", StoreException.from(failure).getReason());
+                    CompletableFuture.delayedExecutor(REPAIR_RETRY_MILLIS, TimeUnit.MILLISECONDS).execute(this::deleteRevivedEntries);
+                    return null;
+                });
+    }
+
+    private List<MetadataChange> planDeletions(ClusterMetadata metadata) {
+        List<MetadataEntry> revived = Stream.of(SecurityEntries.USERS, SecurityEntries.ROLES, SecurityEntries.API_KEYS)
+                .flatMap(type -> metadata.getEntries(type.getKind()).stream())
+                // A later change, which is announced meanwhile, makes the commit conflict.
+                .filter(entry -> versions.isOutdated(metadata, entry.key()))
+                .toList();
+        revived.forEach(entry -> LOGGER.warn("deleting {} [{}]: its last change was lost", entry.key().kind(), entry.name()));
+        return revived.stream()
+                .<MetadataChange>map(entry -> new MetadataChange.DeleteEntry(entry.key().kind(), entry.name(), entry.version()))
+                .toList();
+    }
+
+    /** A node with a full disk still confirms, or no credential could be revoked. */
+    private WireWriter persistVersions() {
+        try {
+            versions.persistVersions();
+        } catch (IOException failure) {
+            LOGGER.warn("cannot write [{}]: {}", FILE_NAME, failure.toString());
+        }
+        return new WireWriter(0);
+    }
+
+    private CompletableFuture<WireReader> sendRequest(NodeMetadata node, int messageType, WireWriter payload, Duration timeout) {
+        return transport.request(node.getAddress(), Lane.SEARCH, messageType, payload, timeout);
+    }
+
+    private static boolean isEnabled(ClusterMetadata metadata) {
+        return FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
+    }
+
+    private static List<NodeMetadata> listDataNodes(Collection<NodeMetadata> nodes) {
+        return nodes.stream().filter(node -> node.descriptor().hasDataRole()).toList();
+    }
+
+    private static StoreException createUnavailableError(String reason) {
+        return new StoreException(503, Caller.ERROR_TYPE, reason);
+    }
+}

@@ -1,0 +1,84 @@
+package io.seqstore.rest.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.storage.io.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialVersionsTest {
+    private static final EntryKey USER = SecurityEntries.USERS.getKey("user");
+
+    private Path path;
+    private CredentialVersions versions;
+
+    @BeforeEach
+    void openVersions(@TempDir Path directory) {
+        path = directory.resolve("versions");
+        versions = reopenVersions(createMetadata("uuid", 10));
+    }
+
+    @Test
+    void keepsChangesAcrossARestartOnlyInTheSameCluster() throws IOException {
+        versions.recordVersions(Map.of(USER, 11L));
+        versions.persistVersions();
+
+        ClusterMetadata recovered = createMetadata("uuid", 10_000, new MetadataEntry(USER, 5, "{}"));
+        assertThat(reopenVersions(recovered).isOutdated(recovered, USER)).isTrue();
+        assertThat(reopenVersions(recovered).findVersionsAfter(10)).containsOnlyKeys(USER);
+        ClusterMetadata foreign = createMetadata("other", 10, new MetadataEntry(USER, 5, "{}"));
+        assertThat(reopenVersions(foreign).isOutdated(foreign, USER)).isFalse();
+    }
+
+    @Test
+    void answersForNoVersionWhoseChangesMayBeMissing() throws IOException {
+        versions.recordVersions(LongStream.rangeClosed(11, 11 + CredentialVersions.MAX_RECORD_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(version -> SecurityEntries.USERS.getKey("user-" + version), version -> version)));
+        assertThat(versions.findVersionsAfter(10)).isNull();
+        assertThat(versions.findVersionsAfter(11)).hasSize(CredentialVersions.MAX_RECORD_COUNT);
+
+        Files.writeString(path, "corrupt content of the file");
+        assertThat(reopenVersions(createMetadata("uuid", 20)).findVersionsAfter(19)).isNull();
+    }
+
+    @Test
+    void revokesByNameOnlyTheKeysThatWereDeleted() {
+        MetadataEntry deleted = createApiKey("deleted", 5);
+        MetadataEntry recreated = createApiKey("recreated", 12);
+        ClusterMetadata current = createMetadata("uuid", 13, recreated);
+
+        versions.recordVersions(
+                CredentialVersions.computeMinimumVersions(current, List.of(CredentialVersions.getApiKeyNameKey("shipper"))));
+
+        assertThat(versions.isOutdated(createMetadata("uuid", 10, deleted), deleted.key())).isTrue();
+        assertThat(versions.isOutdated(current, recreated.key())).isFalse();
+    }
+
+    private CredentialVersions reopenVersions(ClusterMetadata firstMetadata) {
+        var opened = new CredentialVersions(new LocalDisk(), path);
+        opened.adoptCluster(firstMetadata);
+        return opened;
+    }
+
+    private static MetadataEntry createApiKey(String id, long version) {
+        return new MetadataEntry(SecurityEntries.API_KEYS.getKey(id), version, "{\"name\":\"shipper\"}");
+    }
+
+    private static ClusterMetadata createMetadata(String uuid, long version, MetadataEntry... entries) {
+        return ClusterMetadata.EMPTY.applyDelta(new MetadataDelta(
+                0, version, uuid, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(entries), List.of()));
+    }
+}

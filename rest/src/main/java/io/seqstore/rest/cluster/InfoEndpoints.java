@@ -1,4 +1,6 @@
 package io.seqstore.rest.cluster;
+import io.seqstore.rest.http.Authorizer;
+import java.time.Instant;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -33,6 +35,12 @@ public record InfoEndpoints(Settings settings, MetadataAccess metadataAccess) {
     /** Clients require a build date and a license issue date, neither of which exists here. */
     private static final String UNKNOWN_DATE = "1970-01-01T00:00:00.000Z";
 
+    /** The Java client requires an entry for each. */
+    private static final String ABSENT_FEATURES = """
+            aggregate_metric analytics archive ccr data_tiers enrich enterprise_search eql esql frozen_indices graph logsdb
+            logstash ml monitoring rollup searchable_snapshots slm spatial sql transform universal_profiling voting_only
+            watcher""";
+
     public void register(Router router) {
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/").handleBlocking(request -> getVersion());
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/_license")
@@ -40,7 +48,7 @@ public record InfoEndpoints(Settings settings, MetadataAccess metadataAccess) {
                 .handleBlocking(request -> getLicense());
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/_xpack")
                 .acceptParameters("categories")
-                .handleBlocking(request -> getFeatures());
+                .handleBlocking(this::getFeatures);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/settings")
                 .acceptParameters("include_defaults", "flat_settings", "master_timeout", "timeout")
                 .handleBlocking(this::getClusterSettings);
@@ -105,9 +113,22 @@ public record InfoEndpoints(Settings settings, MetadataAccess metadataAccess) {
     }
 
     /** Shippers of version 7 ask here whether they may install a lifecycle policy. */
-    private static RestResponse getFeatures() {
-        ObjectNode response = Json.MAPPER.createObjectNode();
-        response.putObject("features").putObject("ilm").put("available", true).put("enabled", true);
+    private RestResponse getFeatures(RestRequest request) {
+        ObjectNode response = Json.MAPPER.createObjectNode().put("tagline", "You know, for X");
+        response.putObject("build").put("hash", "unknown").put("date", UNKNOWN_DATE);
+        response.putObject("license")
+                .put("uid", metadataAccess.getMetadata().getClusterUuid())
+                .put("type", "basic")
+                .put("mode", "basic")
+                .put("status", "active")
+                .put("expiry_date_in_millis", Instant.parse("9999-12-31T00:00:00Z").toEpochMilli());
+        ObjectNode features = response.putObject("features");
+        for (String name : ABSENT_FEATURES.split("\\s+")) {
+            features.putObject(name).put("available", false).put("enabled", false);
+        }
+        features.putObject("ilm").put("available", true).put("enabled", true);
+        features.putObject("data_streams").put("available", true).put("enabled", true);
+        features.putObject("security").put("available", true).put("enabled", !request.getAuthorizer().equals(Authorizer.ALLOW_ALL));
         return RestResponse.ofJson(response);
     }
 }

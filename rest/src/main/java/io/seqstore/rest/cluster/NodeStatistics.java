@@ -1,4 +1,5 @@
 package io.seqstore.rest.cluster;
+import java.util.stream.Stream;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -32,6 +33,17 @@ public final class NodeStatistics {
     public static final long REPORT_BYTES = 12_000;
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    /** The Java client refuses a section without them. */
+    private static final Map<String, String> UNMEASURED_COUNTERS = Map.of(
+            "store",
+            "reserved_in_bytes",
+            "indexing",
+            "index_total index_time_in_millis index_current index_failed delete_total delete_time_in_millis"
+                    + " delete_current noop_update_total throttle_time_in_millis",
+            "merges",
+            "current_docs current_size_in_bytes total total_docs total_size_in_bytes total_time_in_millis"
+                    + " total_stopped_time_in_millis total_throttled_time_in_millis total_auto_throttle_in_bytes");
 
     private final Node node;
     private final HttpStatistics http;
@@ -102,6 +114,10 @@ public final class NodeStatistics {
                         copies.stream()
                                 .mapToLong(copy -> copy.searchIndex().runningMergeCount())
                                 .sum());
+        totals.withObjectProperty("docs").set("total_size_in_bytes", totals.at("/store/size_in_bytes"));
+        totals.withObjectProperty("indexing").put("is_throttled", false);
+        UNMEASURED_COUNTERS.forEach((section, names) ->
+                Stream.of(names.split(" ")).forEach(name -> totals.withObjectProperty(section).put(name, 0)));
         return totals;
     }
 
@@ -137,7 +153,7 @@ public final class NodeStatistics {
         statistics
                 .putObject("http")
                 .put("current_open", http.openConnections.get())
-                .put("total_opened", http.acceptedConnections.sum());
+                .put("total_opened", http.acceptedConnections.sum()).putObject("routes");
         return statistics;
     }
 

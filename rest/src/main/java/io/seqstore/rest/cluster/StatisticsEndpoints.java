@@ -1,4 +1,5 @@
 package io.seqstore.rest.cluster;
+import io.seqstore.rest.http.HttpLimits;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -70,13 +71,22 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
 
         List<NodeMetadata> nodes = selectNodes(request);
         LargeResponses.reserveMemory(request, NODE_INFO_BYTES * nodes.size());
-        Map<String, ObjectNode> details = new HashMap<>();
+        int maxContentBytes = HttpLimits.from(node.getSettings()).maxContentBytes();
+Map<String, ObjectNode> details = new HashMap<>();
         for (NodeMetadata member : nodes) {
             ObjectNode info = Json.MAPPER
                     .createObjectNode()
-                    .put("version", node.getSettings().get(InfoEndpoints.COMPATIBLE_VERSION));
+                    .put("version", node.getSettings().get(InfoEndpoints.COMPATIBLE_VERSION))
+                    .put("build_flavor", "default")
+                    .put("build_type", "seqstore")
+                    .put("build_hash", "unknown")
+                    .put("index_version", 0)
+                    .put("transport_version", 0)
+                    .putPOJO("component_versions", Map.of());
             info.putObject("http")
-                    .put("publish_address", member.descriptor().httpEndpoint().toString());
+                    .put("publish_address", member.descriptor().httpEndpoint().toString())
+                    .putPOJO("bound_address", List.of())
+                    .put("max_content_length_in_bytes", maxContentBytes);
             info.set(
                     "seqstore",
                     FeatureLevelEndpoints.renderRelease(member.descriptor().release()));

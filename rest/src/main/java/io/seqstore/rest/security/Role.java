@@ -45,7 +45,14 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
     record IndexGrant(List<String> names, List<String> privileges) {}
 
     static Role parseRole(JsonNode body) {
-        JsonFields fields = JsonFields.ofSupportedKeys("role", body, "cluster", "indices", "index");
+        JsonFields fields = JsonFields.ofSupportedKeys("role", body, "cluster", "indices", "index", "applications", "metadata");
+        // A role can be stored again as it is listed.
+        for (String fieldName : List.of("applications", "metadata")) {
+            JsonNode value = fields.getNode(fieldName);
+            if (value != null && !(value.isContainerNode() && value.isEmpty())) {
+                throw StoreException.ofIllegalArgument("[" + fieldName + "] of a role is not supported");
+            }
+        }
         List<IndexGrant> grants = new ArrayList<>();
         for (String fieldName : List.of("indices", "index")) {
             for (JsonNode element : JsonFields.toElements(fields.getNode(fieldName))) {

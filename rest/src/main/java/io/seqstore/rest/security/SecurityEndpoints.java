@@ -1,4 +1,5 @@
 package io.seqstore.rest.security;
+import java.util.TreeMap;
 
 import static io.seqstore.rest.security.SecurityEntries.API_KEYS;
 import static io.seqstore.rest.security.SecurityEntries.ROLES;
@@ -57,11 +58,7 @@ this.revocations = revocations;
 
     public void register(Router router) {
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/_security/_authenticate")
-                .handleBlocking(request -> {
-                    Caller caller = getCaller(request);
-                    return RestResponse.ofJson(
-                            renderUser(caller.name(), caller.roles().keySet()));
-                });
+                .handleBlocking(request -> RestResponse.ofJson(renderCaller(getCaller(request))));
         addRoute(router, "PUT,POST", this::putUser, USER_PATH);
         addRoute(
                 router,
@@ -78,7 +75,7 @@ this.revocations = revocations;
         addRoute(
                 router,
                 "GET",
-                request -> listEntries(request, ROLES, (name, role) -> Json.MAPPER.valueToTree(role)),
+                request -> listEntries(request, ROLES, (_, role) -> renderRole(role)),
                 ROLE_PATH,
                 "/_security/role");
         addRoute(router, "DELETE", request -> deleteEntry(ROLES, parseName(request, Role.SUPERUSER_NAME)), ROLE_PATH);
@@ -174,6 +171,11 @@ this.revocations = revocations;
                 .forEach((id, key) -> keys.add(LargeResponses.deferNode(() -> renderApiKey(id, key)
                         .put("creation", key.creationMillis())
                         .put("invalidated", false)
+                        .put("type", "rest")
+                        // A key does not depend on its creator, who is not recorded.
+                        .put("username", "")
+                        .put("realm", "")
+                        .putPOJO("metadata", Map.of())
                         .putPOJO("role_descriptors", key.roles()))));
         return LargeResponses.ofJson(request, 200, response);
     }
@@ -243,6 +245,19 @@ this.revocations = revocations;
                     : List.of(type.createChange(metadata, name, updated.orElse(null)));
         });
         return existed.get();
+    }
+
+    private static ObjectNode renderCaller(Caller caller) {
+        String realmName = caller.apiKeyId() != null ? "_es_api_key" : caller.secretHash() == null ? "reserved" : "native";
+        Map<String, String> realm = new TreeMap<>(Map.of("name", realmName, "type", realmName));
+        return renderUser(caller.name(), caller.roles().keySet())
+                .putPOJO("authentication_realm", realm)
+                .putPOJO("lookup_realm", realm)
+                .put("authentication_type", caller.apiKeyId() == null ? "realm" : "api_key");
+    }
+
+    private static ObjectNode renderRole(Role role) {
+        return Json.MAPPER.<ObjectNode>valueToTree(role).putPOJO("applications", List.of()).putPOJO("metadata", Map.of());
     }
 
     private static ObjectNode renderUser(String name, Collection<String> roleNames) {

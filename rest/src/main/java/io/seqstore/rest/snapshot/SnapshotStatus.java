@@ -25,10 +25,14 @@ final class SnapshotStatus {
                                 : outcome.state().name())
                 .put("include_global_state", !snapshot.globalEntries().isEmpty());
         addCounts(status, snapshot, snapshot.indices())
-                .putObject("incremental")
+                .withObjectProperty("incremental")
                 .put("size_in_bytes", outcome.addedBytes());
         ObjectNode indices = status.putObject("indices");
-        snapshot.indices().forEach(index -> addCounts(indices.putObject(index.name()), snapshot, List.of(index)));
+        for (Snapshot.Index index : snapshot.indices()) {
+            ObjectNode description = indices.putObject(index.name());
+            description.putObject("shards");
+            addCounts(description, snapshot, List.of(index));
+        }
         return status;
     }
 
@@ -56,6 +60,8 @@ final class SnapshotStatus {
                 .put("start_time_in_millis", snapshot.startMillis())
                 .put("time_in_millis", Math.max(0, endMillis - snapshot.startMillis()));
         statistics.putObject("total").put("file_count", fileSizes.getCount()).put("size_in_bytes", fileSizes.getSum());
+        // A snapshot does not record which of its files it wrote.
+        statistics.putObject("incremental").put("file_count", -1).put("size_in_bytes", -1);
         return statistics;
     }
 }

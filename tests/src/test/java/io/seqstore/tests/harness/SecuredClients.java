@@ -1,4 +1,5 @@
 package io.seqstore.tests.harness;
+import javax.net.ssl.SSLContext;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -37,11 +38,22 @@ public final class SecuredClients {
 
     /** {@code credential} is {@code NAME:PASSWORD}. */
     public JsonClient connectUser(String nodeName, String credential) {
-        String encoded = Base64.getEncoder().encodeToString(credential.getBytes(UTF_8));
-        return connectAnonymously(nodeName).withHeader("Authorization", "Basic " + encoded);
+        return connectAnonymously(nodeName).withHeader("Authorization", formatAuthorization(credential));
     }
 
     public JsonClient connectAdmin(String nodeName) {
         return connectUser(nodeName, adminCredential);
+    }
+
+    public String getAdminAuthorization() {
+        return formatAuthorization(adminCredential);
+    }
+
+    public SSLContext getSslContext() {
+        return httpClient.sslContext();
+    }
+
+    private static String formatAuthorization(String credential) {
+        return "Basic " + Base64.getEncoder().encodeToString(credential.getBytes(UTF_8));
     }
 }

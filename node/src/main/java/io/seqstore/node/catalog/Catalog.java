@@ -33,8 +33,12 @@ public final class Catalog {
 
     private record Creation(String name, CommitGuard guard) {}
 
-    /** Indices, with the metadata version in which they were resolved. */
-    public record ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters) {}
+    /**
+     * Indices, with the metadata version in which they were resolved.
+     *
+     * @param isUnconfirmed whether the expression may select other indices in the controllers' metadata
+     */
+    public record ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {}
 
     public Catalog(Settings settings, ControllerClient controller, Transport transport) {
         metadataAccess = new MetadataAccess(controller, transport);
@@ -68,11 +72,13 @@ public final class Catalog {
     public CompletableFuture<ResolvedIndices> resolveIndices(
             @Nullable String expression, IndexOptions options, Predicate<String> isAllowed, boolean isQuorumRequired) {
         ClusterMetadata local = metadataAccess.getMetadata();
-        CompletableFuture<ClusterMetadata> current = expression != null && local.findIndex(expression) != null
-                ? CompletableFuture.completedFuture(local)
-                : isQuorumRequired ? metadataAccess.fetchConfirmedMetadata() : metadataAccess.fetchReportMetadata();
-        return current.thenApply(
-                metadata -> new IndexResolver(metadata, options, isAllowed).resolveExpression(expression));
+        CompletableFuture<MetadataAccess.Report> current = expression != null && local.findIndex(expression) != null
+                ? CompletableFuture.completedFuture(new MetadataAccess.Report(local, /* isConfirmed= */ true))
+                : isQuorumRequired ? metadataAccess.fetchConfirmedReport() : metadataAccess.fetchReport();
+        return current.thenApply(report -> {
+            ResolvedIndices resolved = new IndexResolver(report.metadata(), options, isAllowed).resolveExpression(expression);
+            return new ResolvedIndices(resolved.metadata, resolved.indices, resolved.filters, !report.isConfirmed());
+        });
     }
 
     /** Returns the index that receives the writes to an index, alias or data stream, or null if the name is unused. */

@@ -62,7 +62,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
             throw StoreException.ofIndexNotFound(String.valueOf(expression));
         }
         return new Catalog.ResolvedIndices(
-                metadata, indexNames.stream().map(metadata::getIndex).toList(), new AliasFilters(filtersByIndex));
+                metadata, indexNames.stream().map(metadata::getIndex).toList(), new AliasFilters(filtersByIndex), /* isUnconfirmed= */ false);
     }
 
     /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */

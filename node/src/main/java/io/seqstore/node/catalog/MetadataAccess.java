@@ -39,6 +39,9 @@ public final class MetadataAccess {
     private final ControllerClient controller;
     private final Transport transport;
 
+    /** @param isConfirmed false if only the data nodes, and no controller quorum, have confirmed {@code metadata} */
+    record Report(ClusterMetadata metadata, boolean isConfirmed) {}
+
     private record PeerState(String nodeName, long metadataVersion, long wallClockMillis) {}
 
     MetadataAccess(ControllerClient controller, Transport transport) {
@@ -81,18 +84,25 @@ public final class MetadataAccess {
      * answer about documents must not depend on it.
      */
     public CompletableFuture<ClusterMetadata> fetchReportMetadata() {
-        return fetchConfirmedMetadata()
-                .copy()
+        return fetchReport().thenApply(Report::metadata);
+    }
+
+    CompletableFuture<Report> fetchReport() {
+        return fetchConfirmedReport()
                 .orTimeout(REPORT_FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> confirmMetadataWithDataNodes());
     }
 
-    private CompletableFuture<ClusterMetadata> confirmMetadataWithDataNodes() {
+    CompletableFuture<Report> fetchConfirmedReport() {
+        return fetchConfirmedMetadata().thenApply(metadata -> new Report(metadata, /* isConfirmed= */ true));
+    }
+
+    private CompletableFuture<Report> confirmMetadataWithDataNodes() {
         boolean isInitialized = getMetadata().getVersion() > 0;
         List<NodeMetadata> dataNodes = listPeers(node -> node.descriptor().hasDataRole());
         return queryPeers(dataNodes, 0, PEER_TIMEOUT).thenCompose(peers -> {
             boolean isCurrent = isInitialized && peers.size() == dataNodes.size() && !hasNewerVersion(peers);
-            return isCurrent ? CompletableFuture.completedFuture(getMetadata()) : fetchConfirmedMetadata();
+            return isCurrent ? CompletableFuture.completedFuture(new Report(getMetadata(), /* isConfirmed= */ false)) : fetchConfirmedReport();
         });
     }
 

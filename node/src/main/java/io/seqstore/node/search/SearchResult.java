@@ -28,6 +28,7 @@ public final class SearchResult {
     private final DocumentPositions positions;
     private final SearchTask task;
     private final long startNanos = System.nanoTime();
+    private boolean isUnconfirmed;
     final QueryResult queryResult;
     List<ShardFailure> failures = List.of();
     List<BytesRef> renderedHits = List.of();
@@ -52,6 +53,12 @@ public final class SearchResult {
         this.indices = indices;
         this.positions = positions;
         this.queryResult = queryResult;
+    }
+
+    /** If {@code isUnconfirmed}, the indices that the search may have omitted are reported as one failed shard. Returns this. */
+    public SearchResult markUnconfirmed(boolean isUnconfirmed) {
+        this.isUnconfirmed = isUnconfirmed;
+        return this;
     }
 
     public long getTotalHits() {
@@ -119,11 +126,12 @@ public final class SearchResult {
     public void renderShards(JsonGenerator generator) throws IOException {
         int shardCount = positions.shards().size();
         generator.writeObjectFieldStart("_shards");
-        generator.writeNumberField("total", shardCount);
+        int unknownCount = isUnconfirmed ? 1 : 0;
+generator.writeNumberField("total", shardCount + unknownCount);
         generator.writeNumberField("successful", shardCount - failures.size());
         generator.writeNumberField("skipped", queryResult.getSkippedShardCount());
-        generator.writeNumberField("failed", failures.size());
-        if (!failures.isEmpty()) {
+        generator.writeNumberField("failed", failures.size() + unknownCount);
+        if (!failures.isEmpty() || isUnconfirmed) {
             Map<Long, String> indexNames =
                     indices.stream().collect(Collectors.toMap(IndexMetadata::indexId, IndexMetadata::name));
             ArrayNode entries = Json.MAPPER.createArrayNode();
@@ -136,6 +144,13 @@ public final class SearchResult {
                         .putObject("reason")
                         .put("type", failure.error().getType())
                         .put("reason", failure.error().getReason());
+            }
+            if (isUnconfirmed) {
+                entries.addObject()
+                        .put("shard", -1)
+                        .putObject("reason")
+                        .put("type", "master_not_discovered_exception")
+                        .put("reason", "no controller quorum confirmed which indices and alias filters the request selects");
             }
             generator.writeObjectField("failures", entries);
         }

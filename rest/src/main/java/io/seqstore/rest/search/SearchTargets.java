@@ -1,4 +1,5 @@
 package io.seqstore.rest.search;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -41,7 +42,7 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
     }
 
     /** The indices of a search, and the alias filters that restrict it. */
-    private record Selection(List<IndexMetadata> indices, AliasFilters filters) {}
+    private record Selection(boolean isUnconfirmed, List<IndexMetadata> indices, AliasFilters filters) {}
 
     /** Refuses an alias with a filter, since the caller would read past it. Blocks. */
     List<IndexMetadata> resolveIndices() {
@@ -72,7 +73,7 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                         IndexOptions.parse(parameters),
                         request::isIndexAllowed,
                         !Boolean.TRUE.equals(parseAllowPartialResults()))
-                .thenApply(resolved -> new Selection(
+                .thenApply(resolved -> new Selection(resolved.isUnconfirmed(),
                         resolved.indices().stream()
                                 .map(RestoreBlock::requireRestored)
                                 .toList(),
@@ -106,10 +107,18 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                     () -> confirmed.join().equals(assumed),
                     task);
             if (result != null) {
-                return result;
+                return result.markUnconfirmed(assumed.isUnconfirmed);
             }
         }
-        return service.executeSearch(() -> resolveRequest(body, scrollKeepAlive), task);
+        AtomicBoolean isUnconfirmed = new AtomicBoolean();
+        SearchResult result = service.executeSearch(
+                () -> {
+                    Selection selection = resolveConfirmedIndices().join();
+                    isUnconfirmed.set(selection.isUnconfirmed);
+                    return createFilteredRequest(selection, body, scrollKeepAlive);
+                },
+                task);
+        return result.markUnconfirmed(isUnconfirmed.get());
     }
 
     private SearchRequest createPointInTimeRequest(ObjectNode body) {
@@ -168,10 +177,10 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                             IndexOptions.parse(parameters),
                             request::isIndexAllowed)
                     .resolveExpression(parameters.apply("index"));
-            return new Selection(resolved.indices(), resolved.filters());
+            return new Selection(/* isUnconfirmed= */ false, resolved.indices(), resolved.filters());
         } catch (StoreException _) {
             // The error counts only if the confirmed metadata causes it too.
-            return new Selection(List.of(), AliasFilters.NONE);
+            return new Selection(/* isUnconfirmed= */ false, List.of(), AliasFilters.NONE);
         }
     }
 

@@ -1,4 +1,5 @@
 package io.seqstore.tests.faults;
+import io.seqstore.tests.harness.KnownBug;
 
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.LOGS;
@@ -107,10 +108,14 @@ class MetadataChangeIT {
                     .allMatch(response -> response.status() == 503);
             assertThat(Stream.of(
                                     "/app-old/_count",
-                                    "/app-old/_doc/1",
-                                    "/app-*/_search?allow_partial_search_results=true")
-                            .map(stale::get))
-                    .allMatch(response -> response.status() == 200);
+                                    "/app-old/_doc/1").map(stale::get)).allMatch(response -> response.status() == 200);
+            assertThat(stale.get("/app-*/_search?allow_partial_search_results=true")
+                            .requireSuccess()
+                            .at("/_shards/failures/0/reason/type")
+                            .asText())
+                    .isEqualTo("master_not_discovered_exception");
+            JsonResponse listing = stale.get("/_cat/indices");
+            KnownBug.expectFailure("known-22", () -> assertThat(listing.status() == 503 || listing.text().contains("app-new")).isTrue());
             assertThat(stale.put("/_snapshot/backups/stale", Map.of("indices", "app-*"))
                             .status())
                     .isEqualTo(503);

@@ -147,6 +147,14 @@ class LifecycleApiIT extends SharedCluster {
     }
 
     @Test
+    void rollsOverDataStreamWhoseNameHasALineSeparator() {
+        String name = "logs-line%E2%80%A8separator-default";
+        first.sendRequest("PUT /_data_stream/" + name);
+
+        first.checkStatus("POST /" + name + "/_rollover", 200);
+    }
+
+    @Test
     void refusesResetOfAnUnknownSetting() {
         first.sendRequest("PUT /reset {'settings':{'lifecycle.name':'absent','merge.policy.floor_segment':'2mb'}}");
 

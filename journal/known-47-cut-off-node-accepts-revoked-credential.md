@@ -10,14 +10,15 @@ reconnected, and the deletion succeeded.
 | Announce the change to every node | Built first. It fails for a node that the revoking node cannot reach either. |
 | Fail a revocation that any node misses | Rejected: it stops no node, and one dead node would fail every revocation. |
 | A lease from the controller leader | Rejected: every secured cluster would stop without a quorum. |
-| A lease from the leader or from half of the data nodes, and an announcement to more than half | Chosen (`Revocations`) |
+| A lease from the leader or from half of the data nodes, and an announcement to more than half | Built. With two data nodes, one paused node failed every revocation, as the reproduction of security-6 showed. |
+| A lease from the leader or from more than half of the data nodes, and an announcement to half | Chosen (`Revocations`) |
 
 **Fix.** Both sets have a node in common, so a cut-off node either learns of the change at its next renewal or has no lease.
 A revocation that some node misses waits for one lease, 5 s. A changed credential gets 503 there, and all others are served. A
 deletion of keys by name announces the name, because its repetition finds no ids.
 
-**Cost.** A node that reaches neither a quorum nor half of the data nodes serves only `admin`; most shards with replicas are
-then unavailable there anyway. With a node down, a revocation takes 5 to 11 s, and with half of the data nodes down it is stored
+**Cost.** A node that reaches neither a quorum nor most data nodes serves only `admin`; most shards with replicas are
+then unavailable there anyway. With a node down, a revocation takes 5 to 11 s, and with most data nodes down it is stored
 but gets 503. A busy node asks the leader every 1.5 s, and the first request after 5 s of silence waits for it.
 
 **Remains.** The majorities need not overlap if the set of data nodes changed during the partition. Below feature level 2

@@ -1,5 +1,4 @@
 package io.seqstore.controller;
-import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
@@ -7,6 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;

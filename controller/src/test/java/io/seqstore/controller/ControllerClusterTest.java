@@ -1,7 +1,4 @@
 package io.seqstore.controller;
-import io.seqstore.controller.state.Command;
-import io.seqstore.common.metadata.EntryKey;
-import io.seqstore.common.metadata.EntryConditions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.seqstore.common.Checksums;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryConditions;
+import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.Settings;
@@ -19,6 +18,7 @@ import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataLossReport;
 import io.seqstore.controller.server.FailureDetector;
+import io.seqstore.controller.state.Command;
 import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
@@ -468,14 +468,18 @@ class ControllerClusterTest {
         String follower = cluster.findFollowers().getFirst();
         ControllerClient client = cluster.getAnyClient();
         var conditions = EntryConditions.ofVersions(putEntry("user", "1"), List.of(new EntryKey("test", "user")));
-        client.executeCommand(new Command.Conditional(conditions, new Command.SetDraining(follower, true))).join();
+        client.executeCommand(new Command.Conditional(conditions, new Command.SetDraining(follower, true)))
+                .join();
 
         putEntry("user", "2");
 
-        assertThatThrownBy(client.executeCommand(new Command.Conditional(conditions, new Command.SetDraining(follower, false)))::join)
+        assertThatThrownBy(client.executeCommand(
+                        new Command.Conditional(conditions, new Command.SetDraining(follower, false)))::join)
                 .hasMessageContaining("[user] changed");
-        assertThatThrownBy(client.changeVoters(null, follower, conditions)::join).hasMessageContaining("[user] changed");
-        assertThat(client.fetchLatestMetadata().join().getNode(follower).draining()).isTrue();
+        assertThatThrownBy(client.changeVoters(null, follower, conditions)::join)
+                .hasMessageContaining("[user] changed");
+        assertThat(client.fetchLatestMetadata().join().getNode(follower).draining())
+                .isTrue();
         assertThat(client.changeVoters(null, null).join().voters()).hasSize(3);
     }
 

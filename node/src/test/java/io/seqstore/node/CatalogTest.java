@@ -1,14 +1,10 @@
 package io.seqstore.node;
-import io.seqstore.node.catalog.RolloverConditions;
-import io.seqstore.node.catalog.IndexDefinition;
-import io.seqstore.common.Json;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static io.seqstore.node.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -17,9 +13,11 @@ import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.AliasOptions;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.LifecycleService;
+import io.seqstore.node.catalog.RolloverConditions;
 import io.seqstore.node.catalog.RolloverService;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +36,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first node has the catalog. The test decides whether its peers confirm a metadata version, and with which clock. */
 class CatalogTest {
@@ -238,7 +238,9 @@ class CatalogTest {
 
     @ParameterizedTest
     @CsvSource({"logs-age-behind, 40, 0, false", "logs-age-ahead, 0, -40, false", "logs-age-equal, 0, 0, true"})
-    void measuresRolloverAgeFromTheLatestToTheEarliestClock(String name, int creationOffsetDays, int rolloverOffsetDays, boolean isExpected) throws InterruptedException {
+    void measuresRolloverAgeFromTheLatestToTheEarliestClock(
+            String name, int creationOffsetDays, int rolloverOffsetDays, boolean isExpected)
+            throws InterruptedException {
         peerClockOffsetMillis = Duration.ofDays(creationOffsetDays).toMillis();
         catalog.commitPlan(planner -> planner.createDataStream(name));
         Thread.sleep(5);
@@ -265,12 +267,19 @@ class CatalogTest {
     @Test
     void reservesNameUntilEveryNodeOfAnInSyncSetIsRemoved() {
         String peerName = cluster.getNodes().getLast().getName();
-        Map.of("partly-removed", peerName, "wholly-removed", "removed-2").forEach((indexName, nodeName) -> catalog.getMetadataAccess()
-                .commitChanges(_ -> List.of(new MetadataChange.PutEntry(
-                        "unconfirmed_deletion",
-                        indexName,
-                        Json.MAPPER.valueToTree(Map.of("indexName", indexName, "nodeSets", List.of(List.of("removed-1", nodeName)))).toString(),
-                        MetadataEntry.ABSENT))));
+        Map.of("partly-removed", peerName, "wholly-removed", "removed-2")
+                .forEach((indexName, nodeName) -> catalog.getMetadataAccess()
+                        .commitChanges(_ -> List.of(new MetadataChange.PutEntry(
+                                "unconfirmed_deletion",
+                                indexName,
+                                Json.MAPPER
+                                        .valueToTree(Map.of(
+                                                "indexName",
+                                                indexName,
+                                                "nodeSets",
+                                                List.of(List.of("removed-1", nodeName))))
+                                        .toString(),
+                                MetadataEntry.ABSENT))));
         isConfirmedByPeers = _ -> false;
 
         assertUnavailable(() -> createIndex("partly-removed", Map.of()));

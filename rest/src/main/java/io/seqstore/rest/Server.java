@@ -1,5 +1,4 @@
 package io.seqstore.rest;
-import io.seqstore.rest.security.Revocations;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.StoreException;
@@ -36,6 +35,7 @@ import io.seqstore.rest.indices.TemplateEndpoints;
 import io.seqstore.rest.monitoring.MonitoringHandlers;
 import io.seqstore.rest.search.SearchEndpoints;
 import io.seqstore.rest.security.NodeSecurity;
+import io.seqstore.rest.security.Revocations;
 import io.seqstore.rest.security.SecurityEndpoints;
 import io.seqstore.rest.snapshot.SnapshotEndpoints;
 import io.seqstore.storage.NodeStorage;
@@ -88,7 +88,7 @@ public final class Server implements AutoCloseable {
         Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
         RolloverService rollover = new RolloverService(catalog, node.getAdminService());
         Revocations revocations = new Revocations(node, catalog.getMetadataAccess());
-HttpLimits limits = HttpLimits.from(settings);
+        HttpLimits limits = HttpLimits.from(settings);
         services = new HttpServices(
                 new Router(),
                 requireMembership(security.createRequestFilter(catalog.getMetadataAccess(), revocations)),

@@ -18,7 +18,6 @@ class MetadataExtensionTest {
                 AssignedCopy.class,
                 InSyncCopy.class,
                 InSyncRequest.class,
-                
                 MetadataDelta.class,
                 MetadataEntry.class,
                 MetadataChange.class,
@@ -38,7 +37,8 @@ class MetadataExtensionTest {
     void skipsTheTrailingFieldsOfAMappingAndOfAReferenceToIt() {
         WireReader reader = new WireWriter()
                 .writeRecord(fields -> fields.writeString("{}").writeVarInt(5).writeString("later"))
-                .writeRecord(fields -> fields.writeString("").writeVarInt(6).writeVarInt(0).writeString("later"))
+                .writeRecord(fields ->
+                        fields.writeString("").writeVarInt(6).writeVarInt(0).writeString("later"))
                 .writeString("next")
                 .toReader();
         var codec = new MappingCodec(false);
@@ -47,7 +47,7 @@ class MetadataExtensionTest {
         assertThat(reader.readString()).isEqualTo("next");
     }
 
-@Test
+    @Test
     void keepsAnIndexSettingThatItDoesNotKnow() {
         WireWriter original = new WireWriter();
         IndexSettings.writeValues(Map.of("index.of_a_later_release", "1"), original);

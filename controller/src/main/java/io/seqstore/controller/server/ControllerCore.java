@@ -1,9 +1,9 @@
 package io.seqstore.controller.server;
-import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
@@ -236,10 +236,13 @@ public final class ControllerCore {
         String addedAddress = payload.readOptionalString();
         String removedName = payload.readOptionalString();
         EntryConditions conditions = payload.hasRemaining() ? EntryConditions.readFrom(payload) : EntryConditions.NONE;
-        return raft.fetchStatuses().thenComposeAsync(statuses -> {
-            conditions.requireSatisfied(state.metadata());
-            return changeVoters(addedAddress, removedName, statuses);
-        }, loop);
+        return raft.fetchStatuses()
+                .thenComposeAsync(
+                        statuses -> {
+                            conditions.requireSatisfied(state.metadata());
+                            return changeVoters(addedAddress, removedName, statuses);
+                        },
+                        loop);
     }
 
     private CompletableFuture<WireWriter> changeVoters(

@@ -1,11 +1,11 @@
 package io.seqstore.controller.state;
-import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;

@@ -38,7 +38,8 @@ public final class Catalog {
      *
      * @param isUnconfirmed whether the expression may select other indices in the controllers' metadata
      */
-    public record ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {}
+    public record ResolvedIndices(
+            ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {}
 
     public Catalog(Settings settings, ControllerClient controller, Transport transport) {
         metadataAccess = new MetadataAccess(controller, transport);
@@ -76,7 +77,8 @@ public final class Catalog {
                 ? CompletableFuture.completedFuture(new MetadataAccess.Report(local, /* isConfirmed= */ true))
                 : isQuorumRequired ? metadataAccess.fetchConfirmedReport() : metadataAccess.fetchReport();
         return current.thenApply(report -> {
-            ResolvedIndices resolved = new IndexResolver(report.metadata(), options, isAllowed).resolveExpression(expression);
+            ResolvedIndices resolved =
+                    new IndexResolver(report.metadata(), options, isAllowed).resolveExpression(expression);
             return new ResolvedIndices(resolved.metadata, resolved.indices, resolved.filters, !report.isConfirmed());
         });
     }

@@ -1,12 +1,12 @@
 package io.seqstore.node.catalog;
-import java.util.concurrent.CompletableFuture;
-import io.seqstore.controller.state.Command;
-import io.seqstore.controller.ControllerClient;
-import io.seqstore.common.Release;
-import io.seqstore.common.metadata.FeatureLevels;
-import io.seqstore.common.metadata.EntryConditions;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryConditions;
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.controller.ControllerClient;
+import io.seqstore.controller.state.Command;
+import java.util.concurrent.CompletableFuture;
 
 /** The credential on whose behalf metadata is changed. */
 public interface CommitGuard {

@@ -133,7 +133,7 @@ final class DeletionFence {
         private void requireConfirmation(
                 ClusterMetadata metadata, List<Deletion> selected, long minimumVersion, String consequence) {
             Predicate<List<String>> isUnconfirmed = nodeNames -> nodeNames.stream()
-                    .noneMatch(name -> confirmedVersionsByNode.getOrDefault(name, -1L) >= minimumVersion)
+                            .noneMatch(name -> confirmedVersionsByNode.getOrDefault(name, -1L) >= minimumVersion)
                     && nodeNames.stream().anyMatch(name -> metadata.findNode(name) != null);
             Set<String> queriedNodes = selected.stream()
                     .flatMap(deletion -> deletion.nodeSets.stream())

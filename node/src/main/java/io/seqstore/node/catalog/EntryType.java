@@ -1,5 +1,4 @@
 package io.seqstore.node.catalog;
-import io.seqstore.common.metadata.EntryKey;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.Json;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import java.util.LinkedHashMap;

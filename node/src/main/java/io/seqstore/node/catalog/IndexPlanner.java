@@ -102,9 +102,12 @@ public final class IndexPlanner {
      *
      * @param providedName the name of the index, with its date math if a rollover repeats that
      */
-    public static void authorizeSuccessors(String providedName, Map<String, String> settings, Predicate<String> isAllowed) {
+    public static void authorizeSuccessors(
+            String providedName, Map<String, String> settings, Predicate<String> isAllowed) {
         String pattern = IndexNames.findSuccessorPattern(providedName);
-        if (pattern != null && !settings.getOrDefault(LifecycleService.ROLLOVER_ALIAS_KEY, "").isEmpty()) {
+        if (pattern != null
+                && !settings.getOrDefault(LifecycleService.ROLLOVER_ALIAS_KEY, "")
+                        .isEmpty()) {
             IndexResolver.checkAuthorization(isAllowed, pattern);
         }
     }

@@ -1,5 +1,4 @@
 package io.seqstore.node.catalog;
-import java.util.function.BiConsumer;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -40,7 +40,8 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                                 .put(name, member)),
                 (name, isMatchedByPattern) -> listMembers(name)
                         .forEach(member -> membersByIndexAndName.computeIfPresent(member.indexName(), (_, members) -> {
-                            // As in Elasticsearch, other names still select the indices of an alias that is excluded by name.
+                            // As in Elasticsearch, other names still select the indices of an alias that is excluded by
+                            // name.
                             boolean excludesIndex = isMatchedByPattern
                                     ? member.filterJson() == null
                                     : name.equals(member.indexName()) || IndexGroup.isDataStream(metadata, name);
@@ -62,7 +63,10 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
             throw StoreException.ofIndexNotFound(String.valueOf(expression));
         }
         return new Catalog.ResolvedIndices(
-                metadata, indexNames.stream().map(metadata::getIndex).toList(), new AliasFilters(filtersByIndex), /* isUnconfirmed= */ false);
+                metadata,
+                indexNames.stream().map(metadata::getIndex).toList(),
+                new AliasFilters(filtersByIndex),
+                /* isUnconfirmed= */ false);
     }
 
     /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */
@@ -107,7 +111,8 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         }
     }
 
-    private void visitNames(@Nullable String expression, Consumer<String> include, BiConsumer<String, Boolean> exclude) {
+    private void visitNames(
+            @Nullable String expression, Consumer<String> include, BiConsumer<String, Boolean> exclude) {
         for (String part : (expression == null || expression.isEmpty() ? "*" : expression).split(",")) {
             boolean isExclusion = part.startsWith("-");
             String name = part.equals("_all") ? "*" : IndexNames.resolveDateMath(part.substring(isExclusion ? 1 : 0));

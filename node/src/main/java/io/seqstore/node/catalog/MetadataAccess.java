@@ -102,7 +102,9 @@ public final class MetadataAccess {
         List<NodeMetadata> dataNodes = listPeers(node -> node.descriptor().hasDataRole());
         return queryPeers(dataNodes, 0, PEER_TIMEOUT).thenCompose(peers -> {
             boolean isCurrent = isInitialized && peers.size() == dataNodes.size() && !hasNewerVersion(peers);
-            return isCurrent ? CompletableFuture.completedFuture(new Report(getMetadata(), /* isConfirmed= */ false)) : fetchConfirmedReport();
+            return isCurrent
+                    ? CompletableFuture.completedFuture(new Report(getMetadata(), /* isConfirmed= */ false))
+                    : fetchConfirmedReport();
         });
     }
 

@@ -127,7 +127,7 @@ public final class SearchResult {
         int shardCount = positions.shards().size();
         generator.writeObjectFieldStart("_shards");
         int unknownCount = isUnconfirmed ? 1 : 0;
-generator.writeNumberField("total", shardCount + unknownCount);
+        generator.writeNumberField("total", shardCount + unknownCount);
         generator.writeNumberField("successful", shardCount - failures.size());
         generator.writeNumberField("skipped", queryResult.getSkippedShardCount());
         generator.writeNumberField("failed", failures.size() + unknownCount);
@@ -150,7 +150,9 @@ generator.writeNumberField("total", shardCount + unknownCount);
                         .put("shard", -1)
                         .putObject("reason")
                         .put("type", "master_not_discovered_exception")
-                        .put("reason", "no controller quorum confirmed which indices and alias filters the request selects");
+                        .put(
+                                "reason",
+                                "no controller quorum confirmed which indices and alias filters the request selects");
             }
             generator.writeObjectField("failures", entries);
         }

@@ -48,7 +48,7 @@ class IndexResolverTest {
         assertThat(resolveIndices(".ds-*,-logs-app", Map.of())).isEmpty();
     }
 
-@Test
+    @Test
     void authorizesConcreteIndicesAndDataStreams() {
         IndexResolver resolver = new IndexResolver(
                 metadata, IndexOptions.DEFAULT, name -> name.startsWith("logs-") || name.equals("both"));

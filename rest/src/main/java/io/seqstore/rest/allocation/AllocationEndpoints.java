@@ -1,5 +1,4 @@
 package io.seqstore.rest.allocation;
-import io.seqstore.common.metadata.EntryConditions;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +7,7 @@ import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.ControllerClient;
@@ -60,8 +60,12 @@ public final class AllocationEndpoints {
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/drain/{node}")
                 .handleAsync(request -> endpoints.renderLatest(metadata -> renderDrainStatus(metadata, request)));
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,DELETE", "/_cluster/drain/{node}")
-                .handleAsync(request -> request.getAuthorizer().executeCommand(controller, new Command.SetDraining(
-                                getNodeName(request), request.getMethod().equals("PUT")))
+                .handleAsync(request -> request.getAuthorizer()
+                        .executeCommand(
+                                controller,
+                                new Command.SetDraining(
+                                        getNodeName(request),
+                                        request.getMethod().equals("PUT")))
                         .thenApply(metadata -> RestResponse.ofJson(renderDrainStatus(metadata, request))));
         router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", "/_cluster/nodes/{node}")
                 .handleAsync(endpoints::removeNode);

@@ -25,8 +25,11 @@ public final class FeatureLevelEndpoints {
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/feature_level")
                 .handleAsync(_ -> controller.fetchLatestMetadata().thenApplyAsync(FeatureLevelEndpoints::renderLevels));
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT", "/_cluster/feature_level/{level}")
-                .handleAsync(request -> request.getAuthorizer().executeCommand(controller, new Command.FinalizeFeatureLevel(
-                                LEVEL.parseValue(request.getRequiredParameter("level"))))
+                .handleAsync(request -> request.getAuthorizer()
+                        .executeCommand(
+                                controller,
+                                new Command.FinalizeFeatureLevel(
+                                        LEVEL.parseValue(request.getRequiredParameter("level"))))
                         .thenApplyAsync(FeatureLevelEndpoints::renderLevels));
     }
 

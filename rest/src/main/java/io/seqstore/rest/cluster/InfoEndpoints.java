@@ -1,6 +1,4 @@
 package io.seqstore.rest.cluster;
-import io.seqstore.rest.http.Authorizer;
-import java.time.Instant;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -10,12 +8,14 @@ import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.HttpLimits;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.indices.IndexEndpoints;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -121,14 +121,18 @@ public record InfoEndpoints(Settings settings, MetadataAccess metadataAccess) {
                 .put("type", "basic")
                 .put("mode", "basic")
                 .put("status", "active")
-                .put("expiry_date_in_millis", Instant.parse("9999-12-31T00:00:00Z").toEpochMilli());
+                .put(
+                        "expiry_date_in_millis",
+                        Instant.parse("9999-12-31T00:00:00Z").toEpochMilli());
         ObjectNode features = response.putObject("features");
         for (String name : ABSENT_FEATURES.split("\\s+")) {
             features.putObject(name).put("available", false).put("enabled", false);
         }
         features.putObject("ilm").put("available", true).put("enabled", true);
         features.putObject("data_streams").put("available", true).put("enabled", true);
-        features.putObject("security").put("available", true).put("enabled", !request.getAuthorizer().equals(Authorizer.ALLOW_ALL));
+        features.putObject("security")
+                .put("available", true)
+                .put("enabled", !request.getAuthorizer().equals(Authorizer.ALLOW_ALL));
         return RestResponse.ofJson(response);
     }
 }

@@ -1,5 +1,4 @@
 package io.seqstore.rest.cluster;
-import java.util.stream.Stream;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Measures this node in the shape of Elasticsearch's node statistics, and fetches the same from other nodes. */
 public final class NodeStatistics {
@@ -116,8 +116,8 @@ public final class NodeStatistics {
                                 .sum());
         totals.withObjectProperty("docs").set("total_size_in_bytes", totals.at("/store/size_in_bytes"));
         totals.withObjectProperty("indexing").put("is_throttled", false);
-        UNMEASURED_COUNTERS.forEach((section, names) ->
-                Stream.of(names.split(" ")).forEach(name -> totals.withObjectProperty(section).put(name, 0)));
+        UNMEASURED_COUNTERS.forEach((section, names) -> Stream.of(names.split(" "))
+                .forEach(name -> totals.withObjectProperty(section).put(name, 0)));
         return totals;
     }
 
@@ -153,7 +153,8 @@ public final class NodeStatistics {
         statistics
                 .putObject("http")
                 .put("current_open", http.openConnections.get())
-                .put("total_opened", http.acceptedConnections.sum()).putObject("routes");
+                .put("total_opened", http.acceptedConnections.sum())
+                .putObject("routes");
         return statistics;
     }
 

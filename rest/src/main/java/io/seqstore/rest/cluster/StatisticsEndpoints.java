@@ -1,5 +1,4 @@
 package io.seqstore.rest.cluster;
-import io.seqstore.rest.http.HttpLimits;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,6 +16,7 @@ import io.seqstore.node.admin.CopyCounts;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.rest.http.HttpLimits;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
@@ -72,7 +72,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
         List<NodeMetadata> nodes = selectNodes(request);
         LargeResponses.reserveMemory(request, NODE_INFO_BYTES * nodes.size());
         int maxContentBytes = HttpLimits.from(node.getSettings()).maxContentBytes();
-Map<String, ObjectNode> details = new HashMap<>();
+        Map<String, ObjectNode> details = new HashMap<>();
         for (NodeMetadata member : nodes) {
             ObjectNode info = Json.MAPPER
                     .createObjectNode()

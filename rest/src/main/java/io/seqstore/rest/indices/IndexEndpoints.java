@@ -1,5 +1,4 @@
 package io.seqstore.rest.indices;
-import io.seqstore.node.catalog.IndexPlanner;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.UnsupportedSettings;

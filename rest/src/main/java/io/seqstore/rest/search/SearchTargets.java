@@ -1,5 +1,4 @@
 package io.seqstore.rest.search;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,8 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                         IndexOptions.parse(parameters),
                         request::isIndexAllowed,
                         !Boolean.TRUE.equals(parseAllowPartialResults()))
-                .thenApply(resolved -> new Selection(resolved.isUnconfirmed(),
+                .thenApply(resolved -> new Selection(
+                        resolved.isUnconfirmed(),
                         resolved.indices().stream()
                                 .map(RestoreBlock::requireRestored)
                                 .toList(),

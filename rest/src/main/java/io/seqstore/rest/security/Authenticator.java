@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
@@ -51,7 +50,7 @@ final class Authenticator implements RequestFilter {
             });
 
     Authenticator(String adminHash, MetadataAccess metadataAccess, Revocations revocations) {
-this.revocations = revocations;
+        this.revocations = revocations;
         this.adminHash = adminHash;
         this.metadataAccess = metadataAccess;
     }
@@ -101,21 +100,22 @@ this.revocations = revocations;
             RestRequest request,
             Privilege privilege,
             Function<ClusterMetadata, CompletableFuture<Caller>> authentication) {
-        Function<ClusterMetadata, CompletableFuture<Authorizer>> authorization = metadata -> authentication
-                .apply(metadata)
-                .thenApply(caller -> {
+        Function<ClusterMetadata, CompletableFuture<Authorizer>> authorization =
+                metadata -> authentication.apply(metadata).thenApply(caller -> {
                     revocations.requireCurrent(metadata, caller.listEntryKeys(metadata));
                     return caller.authorizeRoute(privilege);
                 });
         CompletableFuture<?> lease = revocations.confirmLease();
         return lease.thenComposeAsync(
-                        _ -> authorization.apply(getMetadata()), lease.isDone() ? Runnable::run : request.getEventLoop())
-                .exceptionallyCompose(failure -> StoreException.from(failure).getType().equals(Caller.ERROR_TYPE)
-                        ? metadataAccess.fetchConfirmedMetadata().thenComposeAsync(authorization, request.getEventLoop())
-                        : CompletableFuture.failedFuture(failure));
+                        _ -> authorization.apply(getMetadata()),
+                        lease.isDone() ? Runnable::run : request.getEventLoop())
+                .exceptionallyCompose(
+                        failure -> StoreException.from(failure).getType().equals(Caller.ERROR_TYPE)
+                                ? metadataAccess
+                                        .fetchConfirmedMetadata()
+                                        .thenComposeAsync(authorization, request.getEventLoop())
+                                : CompletableFuture.failedFuture(failure));
     }
-
-    
 
     private Caller authenticateAdmin(String password) {
         if (!Secrets.matchesSecret(password, adminHash)) {
@@ -140,7 +140,7 @@ this.revocations = revocations;
                     if (user == null || !matches) {
                         throw createUserError(name);
                     }
-                    
+
                     return Caller.ofUser(metadata, name, user);
                 });
     }
@@ -150,7 +150,7 @@ this.revocations = revocations;
         if (key == null || !Secrets.matchesSecret(secret, key.secretHash())) {
             throw createUnauthorizedError("unable to authenticate API key [" + id + "]");
         }
-        
+
         return Caller.ofApiKey(id, key);
     }
 

@@ -1,20 +1,21 @@
 package io.seqstore.rest.security;
+
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.util.List;
-import io.seqstore.common.metadata.EntryKey;
-import io.seqstore.common.metadata.EntryConditions;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryConditions;
+import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,9 @@ record Caller(
     @Override
     public EntryConditions createConditions(ClusterMetadata metadata) {
         requireValid(metadata);
-        return secretHash == null ? EntryConditions.NONE : EntryConditions.ofVersions(metadata, listEntryKeys(metadata));
+        return secretHash == null
+                ? EntryConditions.NONE
+                : EntryConditions.ofVersions(metadata, listEntryKeys(metadata));
     }
 
     /** Returns the entries from which a stored credential gets its privileges, the absent roles of a user included. */
@@ -91,8 +94,11 @@ record Caller(
         if (apiKeyId != null) {
             return List.of(SecurityEntries.API_KEYS.getKey(apiKeyId));
         }
-        List<String> roleNames = requireNonNull(SecurityEntries.USERS.findValue(metadata, name)).roles();
-        return Stream.concat(Stream.of(SecurityEntries.USERS.getKey(name)), roleNames.stream().map(SecurityEntries.ROLES::getKey))
+        List<String> roleNames =
+                requireNonNull(SecurityEntries.USERS.findValue(metadata, name)).roles();
+        return Stream.concat(
+                        Stream.of(SecurityEntries.USERS.getKey(name)),
+                        roleNames.stream().map(SecurityEntries.ROLES::getKey))
                 .toList();
     }
 

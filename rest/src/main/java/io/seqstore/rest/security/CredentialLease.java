@@ -39,7 +39,9 @@ final class CredentialLease {
     }
 
     private synchronized CompletableFuture<?> joinRenewal() {
-        if (lastAttempt == null || lastAttempt.completion.isDone() || lastAttempt.getAgeMillis() >= RENEWAL_AGE_MILLIS) {
+        if (lastAttempt == null
+                || lastAttempt.completion.isDone()
+                || lastAttempt.getAgeMillis() >= RENEWAL_AGE_MILLIS) {
             var renewal = new Renewal(System.nanoTime(), FaultPoints.getWallClockMillis(), new CompletableFuture<>());
             lastAttempt = renewal;
             renewer.get().whenComplete((_, failure) -> {

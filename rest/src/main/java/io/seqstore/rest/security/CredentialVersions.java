@@ -1,23 +1,23 @@
 package io.seqstore.rest.security;
-import java.util.stream.Stream;
-import java.util.Collection;
-import io.seqstore.common.metadata.EntryConditions;
+
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.wire.WireReader;
-
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,10 +64,12 @@ final class CredentialVersions {
     static Map<EntryKey, Long> computeMinimumVersions(ClusterMetadata metadata, Collection<EntryKey> keys) {
         return keys.stream()
                 .distinct()
-                .collect(Collectors.toMap(key -> key, key -> listEntries(metadata, key)
-                        .mapToLong(MetadataEntry::version)
-                        .min()
-                        .orElse(metadata.getVersion())));
+                .collect(Collectors.toMap(
+                        key -> key,
+                        key -> listEntries(metadata, key)
+                                .mapToLong(MetadataEntry::version)
+                                .min()
+                                .orElse(metadata.getVersion())));
     }
 
     private static Stream<MetadataEntry> listEntries(ClusterMetadata metadata, EntryKey key) {
@@ -78,7 +80,8 @@ final class CredentialVersions {
     }
 
     private static EntryKey getNameKey(ClusterMetadata metadata, MetadataEntry apiKey) {
-        return getApiKeyNameKey(requireNonNull(SecurityEntries.API_KEYS.findValue(metadata, apiKey.name())).name());
+        return getApiKeyNameKey(requireNonNull(SecurityEntries.API_KEYS.findValue(metadata, apiKey.name()))
+                .name());
     }
 
     /** Forgets the changes of another cluster, and starts the record of a new directory. */
@@ -97,7 +100,7 @@ final class CredentialVersions {
         MetadataEntry entry = metadata.findEntry(key.kind(), key.name());
         long minimumVersion = minimumVersions.getOrDefault(key, 0L);
         if (entry != null && key.kind().equals(SecurityEntries.API_KEYS.getKind())) {
-            
+
             minimumVersion = Math.max(minimumVersion, minimumVersions.getOrDefault(getNameKey(metadata, entry), 0L));
         }
         return (entry == null ? metadata.getVersion() : entry.version()) < minimumVersion;
@@ -131,7 +134,7 @@ final class CredentialVersions {
     }
 
     private synchronized byte[] encodeFile() {
-        return FileFormat.CLUSTER_STATE.encodeContent(
-                writer -> new EntryConditions(minimumVersions).writeTo(writer.writeString(clusterUuid).writeLong(floorVersion)));
+        return FileFormat.CLUSTER_STATE.encodeContent(writer -> new EntryConditions(minimumVersions)
+                .writeTo(writer.writeString(clusterUuid).writeLong(floorVersion)));
     }
 }

@@ -61,7 +61,8 @@ public final class NodeSecurity {
         return directory == null ? null : directory.createHttpTls();
     }
 
-    public RequestFilter createRequestFilter(MetadataAccess metadataAccess, Revocations revocations) throws IOException {
+    public RequestFilter createRequestFilter(MetadataAccess metadataAccess, Revocations revocations)
+            throws IOException {
         RequestFilter authenticator = directory == null
                 ? RequestFilter.ALLOW_ALL
                 : new Authenticator(directory.readAdminHash(), metadataAccess, revocations);

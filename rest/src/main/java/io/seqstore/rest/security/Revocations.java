@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Puts a change of a user, role or key in force on nodes that reach no controller, from feature level 2 on. A change is announced
- * to more than half of the data nodes. A node accepts stored credentials only under a lease, which it renews with the controller
- * leader or with at least half of the data nodes. So it learns of the change, or its lease ends. Thread-safe.
+ * to at least half of the data nodes. A node accepts stored credentials only under a lease, which it renews with the controller
+ * leader or with more than half of the data nodes. So it learns of the change, or its lease ends. Thread-safe.
  */
 public final class Revocations {
     private static final Logger LOGGER = LoggerFactory.getLogger(Revocations.class);
@@ -58,8 +58,10 @@ public final class Revocations {
         versions = new CredentialVersions(
                 new LocalDisk(), node.getSettings().get(NodeSettings.PATH_DATA).resolve(FILE_NAME));
         transport.registerHandler(MessageTypes.ANNOUNCE_CREDENTIALS, message -> {
-            versions.recordVersions(EntryConditions.readFrom(message.getPayload()).versions());
-            message.respondWhenComplete(CompletableFuture.supplyAsync(this::persistVersions, Thread::startVirtualThread));
+            versions.recordVersions(
+                    EntryConditions.readFrom(message.getPayload()).versions());
+            message.respondWhenComplete(
+                    CompletableFuture.supplyAsync(this::persistVersions, Thread::startVirtualThread));
         });
         transport.registerHandler(MessageTypes.READ_CREDENTIAL_VERSIONS, message -> {
             long version = message.getPayload().readVarLong();
@@ -104,23 +106,29 @@ public final class Revocations {
             return metadataAccess.listUnconfirmedNodes();
         }
         var announcement = new EntryConditions(CredentialVersions.computeMinimumVersions(committed, keys));
-        List<NodeMetadata> confirmed = Futures.collectSuccesses(committed.getNodes(), node -> sendRequest(
-                                node,
-                                MessageTypes.ANNOUNCE_CREDENTIALS,
-                                announcement.writeTo(new WireWriter()),
-                                node.isReachable() ? ANNOUNCEMENT_TIMEOUT : PEER_TIMEOUT)
-                        .thenApply(_ -> node))
+        List<NodeMetadata> confirmed = Futures.collectSuccesses(
+                        committed.getNodes(),
+                        node -> sendRequest(
+                                        node,
+                                        MessageTypes.ANNOUNCE_CREDENTIALS,
+                                        announcement.writeTo(new WireWriter()),
+                                        node.isReachable() ? ANNOUNCEMENT_TIMEOUT : PEER_TIMEOUT)
+                                .thenApply(_ -> node))
                 .join();
         List<String> unconfirmedNames = committed.getNodes().stream()
                 .filter(node -> !confirmed.contains(node))
                 .map(NodeMetadata::name)
                 .toList();
         if (isRevocation && !unconfirmedNames.isEmpty()) {
-            if (2 * listDataNodes(confirmed).size() <= listDataNodes(committed.getNodes()).size()) {
-                throw createUnavailableError("the change is stored, but nodes " + unconfirmedNames
-                        + " do not answer and may still accept the old credential; start or remove them, and repeat it");
+            if (2 * listDataNodes(confirmed).size()
+                    < listDataNodes(committed.getNodes()).size()) {
+                throw createUnavailableError(
+                        "the change is stored, but nodes " + unconfirmedNames
+                                + " do not answer and may still accept the old credential; start or remove them, and repeat it");
             }
-            Futures.runDelayed(CredentialLease.DURATION_MILLIS + LEASE_MARGIN_MILLIS, () -> CompletableFuture.completedFuture(true))
+            Futures.runDelayed(
+                            CredentialLease.DURATION_MILLIS + LEASE_MARGIN_MILLIS,
+                            () -> CompletableFuture.completedFuture(true))
                     .join();
         }
         return unconfirmedNames;
@@ -132,32 +140,40 @@ public final class Revocations {
                 .thenApply(_ -> true)
                 .orTimeout(LEADER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> false)
-                .thenCompose(isRenewed -> isRenewed ? CompletableFuture.completedFuture(true) : readVersionsFromDataNodes())
-                .thenCompose(isRenewed -> isRenewed ? CompletableFuture.completedFuture(true) : confirmed.thenApply(_ -> true));
+                .thenCompose(
+                        isRenewed -> isRenewed ? CompletableFuture.completedFuture(true) : readVersionsFromDataNodes())
+                .thenCompose(isRenewed ->
+                        isRenewed ? CompletableFuture.completedFuture(true) : confirmed.thenApply(_ -> true));
     }
 
-    /** Returns whether at least half of the data nodes have answered. */
+    /** Returns whether more than half of the data nodes have answered. */
     private CompletableFuture<Boolean> readVersionsFromDataNodes() {
         ClusterMetadata metadata = metadataAccess.getMetadata();
         List<NodeMetadata> dataNodes = listDataNodes(metadata.getNodes());
-        return Futures.collectSuccesses(dataNodes, node -> sendRequest(
-                                node,
-                                MessageTypes.READ_CREDENTIAL_VERSIONS,
-                                new WireWriter().writeVarLong(metadata.getVersion()),
-                                PEER_TIMEOUT)
-                        .thenApply(EntryConditions::readFrom))
+        return Futures.collectSuccesses(
+                        dataNodes,
+                        node -> sendRequest(
+                                        node,
+                                        MessageTypes.READ_CREDENTIAL_VERSIONS,
+                                        new WireWriter().writeVarLong(metadata.getVersion()),
+                                        PEER_TIMEOUT)
+                                .thenApply(EntryConditions::readFrom))
                 .thenApply(answers -> {
                     answers.forEach(answer -> versions.recordVersions(answer.versions()));
-                    return 2 * answers.size() >= dataNodes.size();
+                    return 2 * answers.size() > dataNodes.size();
                 });
     }
 
     /** Confirmed metadata lacks an announced change only after a loss. The new state of the entry is unknown, so it is deleted. */
     private void deleteRevivedEntries() {
-        var _ = CompletableFuture.runAsync(() -> metadataAccess.commitChanges(this::planDeletions), Thread::startVirtualThread)
+        var _ = CompletableFuture.runAsync(
+                        () -> metadataAccess.commitChanges(this::planDeletions), Thread::startVirtualThread)
                 .exceptionally(failure -> {
-                    LOGGER.warn("cannot check the credentials for lost changes: {}", StoreException.from(failure).getReason());
-                    CompletableFuture.delayedExecutor(REPAIR_RETRY_MILLIS, TimeUnit.MILLISECONDS).execute(this::deleteRevivedEntries);
+                    LOGGER.warn(
+                            "cannot check the credentials for lost changes: {}",
+                            StoreException.from(failure).getReason());
+                    CompletableFuture.delayedExecutor(REPAIR_RETRY_MILLIS, TimeUnit.MILLISECONDS)
+                            .execute(this::deleteRevivedEntries);
                     return null;
                 });
     }
@@ -168,9 +184,11 @@ public final class Revocations {
                 // A later change, which is announced meanwhile, makes the commit conflict.
                 .filter(entry -> versions.isOutdated(metadata, entry.key()))
                 .toList();
-        revived.forEach(entry -> LOGGER.warn("deleting {} [{}]: its last change was lost", entry.key().kind(), entry.name()));
+        revived.forEach(entry -> LOGGER.warn(
+                "deleting {} [{}]: its last change was lost", entry.key().kind(), entry.name()));
         return revived.stream()
-                .<MetadataChange>map(entry -> new MetadataChange.DeleteEntry(entry.key().kind(), entry.name(), entry.version()))
+                .<MetadataChange>map(
+                        entry -> new MetadataChange.DeleteEntry(entry.key().kind(), entry.name(), entry.version()))
                 .toList();
     }
 
@@ -184,7 +202,8 @@ public final class Revocations {
         return new WireWriter(0);
     }
 
-    private CompletableFuture<WireReader> sendRequest(NodeMetadata node, int messageType, WireWriter payload, Duration timeout) {
+    private CompletableFuture<WireReader> sendRequest(
+            NodeMetadata node, int messageType, WireWriter payload, Duration timeout) {
         return transport.request(node.getAddress(), Lane.SEARCH, messageType, payload, timeout);
     }
 

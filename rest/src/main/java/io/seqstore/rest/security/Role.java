@@ -45,7 +45,8 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
     record IndexGrant(List<String> names, List<String> privileges) {}
 
     static Role parseRole(JsonNode body) {
-        JsonFields fields = JsonFields.ofSupportedKeys("role", body, "cluster", "indices", "index", "applications", "metadata");
+        JsonFields fields =
+                JsonFields.ofSupportedKeys("role", body, "cluster", "indices", "index", "applications", "metadata");
         // A role can be stored again as it is listed.
         for (String fieldName : List.of("applications", "metadata")) {
             JsonNode value = fields.getNode(fieldName);

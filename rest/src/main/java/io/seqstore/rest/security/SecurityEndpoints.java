@@ -1,5 +1,4 @@
 package io.seqstore.rest.security;
-import java.util.TreeMap;
 
 import static io.seqstore.rest.security.SecurityEntries.API_KEYS;
 import static io.seqstore.rest.security.SecurityEntries.ROLES;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -52,7 +52,7 @@ public final class SecurityEndpoints {
     private final Revocations revocations;
 
     public SecurityEndpoints(MetadataAccess metadataAccess, Revocations revocations) {
-this.revocations = revocations;
+        this.revocations = revocations;
         this.metadataAccess = metadataAccess;
     }
 
@@ -118,7 +118,11 @@ this.revocations = revocations;
                         body.has("roles")
                                 ? fields.getStrings("roles")
                                 : existing.map(User::roles).orElse(List.of()))));
-        return respondToChange(List.of(USERS.getKey(name)), existed, 200, Json.MAPPER.createObjectNode().put("created", !existed));
+        return respondToChange(
+                List.of(USERS.getKey(name)),
+                existed,
+                200,
+                Json.MAPPER.createObjectNode().put("created", !existed));
     }
 
     private RestResponse putRole(RestRequest request) {
@@ -150,7 +154,10 @@ this.revocations = revocations;
                 expiration == null ? null : parseExpiration(expiration, nowMillis),
                 roles);
         updateEntry(API_KEYS, id, existing -> Optional.of(key));
-        return respondToChange(List.of(API_KEYS.getKey(id)), /* isRevocation= */ false, 200,
+        return respondToChange(
+                List.of(API_KEYS.getKey(id)),
+                /* isRevocation= */ false,
+                200,
                 renderApiKey(id, key)
                         .put("api_key", secret)
                         .put("encoded", Base64.getEncoder().encodeToString((id + ":" + secret).getBytes(UTF_8))));
@@ -189,7 +196,8 @@ this.revocations = revocations;
         }
         ObjectNode response = Json.MAPPER.createObjectNode().put("error_count", 0);
         response.putArray("previously_invalidated_api_keys");
-        Set<EntryKey> revokedKeys = new HashSet<>(ids.stream().map(API_KEYS::getKey).toList());
+        Set<EntryKey> revokedKeys =
+                new HashSet<>(ids.stream().map(API_KEYS::getKey).toList());
         if (name != null) {
             revokedKeys.add(CredentialVersions.getApiKeyNameKey(name));
         }
@@ -221,14 +229,18 @@ this.revocations = revocations;
 
     private <T> RestResponse deleteEntry(EntryType<T> type, String name) {
         boolean existed = updateEntry(type, name, existing -> Optional.empty());
-        return respondToChange(List.of(type.getKey(name)), /* isRevocation= */ true,
+        return respondToChange(
+                List.of(type.getKey(name)),
+                /* isRevocation= */ true,
                 existed ? 200 : 404,
                 Json.MAPPER.createObjectNode().put("found", existed));
     }
 
     /** The local metadata has the change, because this node has committed it. */
-    private RestResponse respondToChange(Collection<EntryKey> keys, boolean isRevocation, int status, ObjectNode response) {
-        revocations.announceChange(metadataAccess.getMetadata(), keys, isRevocation)
+    private RestResponse respondToChange(
+            Collection<EntryKey> keys, boolean isRevocation, int status, ObjectNode response) {
+        revocations
+                .announceChange(metadataAccess.getMetadata(), keys, isRevocation)
                 .forEach(name -> response.withArrayProperty("unconfirmed_nodes").add(name));
         return RestResponse.ofJson(status, response);
     }
@@ -248,7 +260,8 @@ this.revocations = revocations;
     }
 
     private static ObjectNode renderCaller(Caller caller) {
-        String realmName = caller.apiKeyId() != null ? "_es_api_key" : caller.secretHash() == null ? "reserved" : "native";
+        String realmName =
+                caller.apiKeyId() != null ? "_es_api_key" : caller.secretHash() == null ? "reserved" : "native";
         Map<String, String> realm = new TreeMap<>(Map.of("name", realmName, "type", realmName));
         return renderUser(caller.name(), caller.roles().keySet())
                 .putPOJO("authentication_realm", realm)
@@ -257,7 +270,10 @@ this.revocations = revocations;
     }
 
     private static ObjectNode renderRole(Role role) {
-        return Json.MAPPER.<ObjectNode>valueToTree(role).putPOJO("applications", List.of()).putPOJO("metadata", Map.of());
+        return Json.MAPPER
+                .<ObjectNode>valueToTree(role)
+                .putPOJO("applications", List.of())
+                .putPOJO("metadata", Map.of());
     }
 
     private static ObjectNode renderUser(String name, Collection<String> roleNames) {

@@ -46,12 +46,14 @@ class CredentialVersionsTest {
     void answersForNoVersionWhoseChangesMayBeMissing() throws IOException {
         versions.recordVersions(LongStream.rangeClosed(11, 11 + CredentialVersions.MAX_RECORD_COUNT)
                 .boxed()
-                .collect(Collectors.toMap(version -> SecurityEntries.USERS.getKey("user-" + version), version -> version)));
+                .collect(Collectors.toMap(
+                        version -> SecurityEntries.USERS.getKey("user-" + version), version -> version)));
         assertThat(versions.findVersionsAfter(10)).isNull();
         assertThat(versions.findVersionsAfter(11)).hasSize(CredentialVersions.MAX_RECORD_COUNT);
 
         Files.writeString(path, "corrupt content of the file");
-        assertThat(reopenVersions(createMetadata("uuid", 20)).findVersionsAfter(19)).isNull();
+        assertThat(reopenVersions(createMetadata("uuid", 20)).findVersionsAfter(19))
+                .isNull();
     }
 
     @Test
@@ -60,10 +62,11 @@ class CredentialVersionsTest {
         MetadataEntry recreated = createApiKey("recreated", 12);
         ClusterMetadata current = createMetadata("uuid", 13, recreated);
 
-        versions.recordVersions(
-                CredentialVersions.computeMinimumVersions(current, List.of(CredentialVersions.getApiKeyNameKey("shipper"))));
+        versions.recordVersions(CredentialVersions.computeMinimumVersions(
+                current, List.of(CredentialVersions.getApiKeyNameKey("shipper"))));
 
-        assertThat(versions.isOutdated(createMetadata("uuid", 10, deleted), deleted.key())).isTrue();
+        assertThat(versions.isOutdated(createMetadata("uuid", 10, deleted), deleted.key()))
+                .isTrue();
         assertThat(versions.isOutdated(current, recreated.key())).isFalse();
     }
 

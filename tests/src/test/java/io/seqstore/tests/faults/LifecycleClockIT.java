@@ -1,6 +1,4 @@
 package io.seqstore.tests.faults;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,11 +7,13 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.injection.Fault;
 import io.seqstore.tests.workload.WorkloadOptions;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A lifecycle policy deletes data for good, so one node's wrong clock must not make an index look old. */
 class LifecycleClockIT {
@@ -62,7 +62,8 @@ class LifecycleClockIT {
             putPolicy(client, "one-day", "\"delete\":{\"min_age\":\"1d\",\"actions\":{\"delete\":{}}}");
             putPolicy(client, "one-second", "\"delete\":{\"min_age\":\"1s\",\"actions\":{\"delete\":{}}}");
             createIndex(client, "old", "one-day");
-            client.put("/old/_settings", Map.of("index.lifecycle.start_date", 1)).requireSuccess();
+            client.put("/old/_settings", Map.of("index.lifecycle.start_date", 1))
+                    .requireSuccess();
             client.put("/_snapshot/backup", Map.of("type", "fs", "settings", Map.of("location", repository.toString())))
                     .requireSuccess();
             client.put("/_snapshot/backup/first?wait_for_completion=true", Map.of("indices", "old"))

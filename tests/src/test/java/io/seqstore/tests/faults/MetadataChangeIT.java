@@ -1,5 +1,4 @@
 package io.seqstore.tests.faults;
-import io.seqstore.tests.harness.KnownBug;
 
 import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.faults.FaultScenario.LOGS;
@@ -7,6 +6,7 @@ import static io.seqstore.tests.faults.FaultScenario.REGISTERS;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -106,16 +106,18 @@ class MetadataChangeIT {
             assertThat(Stream.of("/app-*/_count", "/app/_search", "/app/_doc/1", "/app-*/_refresh")
                             .gather(Gatherers.mapConcurrent(4, stale::get)))
                     .allMatch(response -> response.status() == 503);
-            assertThat(Stream.of(
-                                    "/app-old/_count",
-                                    "/app-old/_doc/1").map(stale::get)).allMatch(response -> response.status() == 200);
+            assertThat(Stream.of("/app-old/_count", "/app-old/_doc/1").map(stale::get))
+                    .allMatch(response -> response.status() == 200);
             assertThat(stale.get("/app-*/_search?allow_partial_search_results=true")
                             .requireSuccess()
                             .at("/_shards/failures/0/reason/type")
                             .asText())
                     .isEqualTo("master_not_discovered_exception");
             JsonResponse listing = stale.get("/_cat/indices");
-            KnownBug.expectFailure("known-22", () -> assertThat(listing.status() == 503 || listing.text().contains("app-new")).isTrue());
+            KnownBug.expectFailure(
+                    "known-22",
+                    () -> assertThat(listing.status() == 503 || listing.text().contains("app-new"))
+                            .isTrue());
             assertThat(stale.put("/_snapshot/backups/stale", Map.of("indices", "app-*"))
                             .status())
                     .isEqualTo(503);

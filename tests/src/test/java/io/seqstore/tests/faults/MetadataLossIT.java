@@ -1,10 +1,4 @@
 package io.seqstore.tests.faults;
-import io.seqstore.tests.http.JsonClient;
-import io.seqstore.tests.harness.SecuredClients;
-import io.seqstore.tests.Polling;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.nio.file.Path;
 
 import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
@@ -12,13 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.cluster.LocalNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Two of three controllers lose their disks, so committed metadata may be in no Raft log. */
 class MetadataLossIT {
@@ -99,7 +99,15 @@ class MetadataLossIT {
     @Test
     void acceptedLossRevivesNoRevokedCredential(@TempDir Path directory) throws Exception {
         Path securityDirectory = directory.resolve("security");
-        runSeqstore("security", "init", "--output-dir", securityDirectory.toString(), "node-1", "controller-1", "controller-2", "controller-3")
+        runSeqstore(
+                        "security",
+                        "init",
+                        "--output-dir",
+                        securityDirectory.toString(),
+                        "node-1",
+                        "controller-1",
+                        "controller-2",
+                        "controller-3")
                 .requireStatus(0);
         try (TestCluster cluster = TestCluster.builder(1)
                 .withDedicatedControllers()
@@ -109,15 +117,25 @@ class MetadataLossIT {
             cluster.startNodes("node-1", "controller-1", "controller-2", "controller-3");
             SecuredClients clients = new SecuredClients(cluster, securityDirectory);
             JsonClient admin = clients.connectAdmin("node-1");
-            retryUntilSuccess("all nodes have joined", () -> admin.get("/_cluster/health?wait_for_nodes=4").requireSuccess());
+            retryUntilSuccess(
+                    "all nodes have joined",
+                    () -> admin.get("/_cluster/health?wait_for_nodes=4").requireSuccess());
             List<String> names = List.of("deleted", "changed", "unchanged");
             for (String name : names) {
-                admin.put("/_security/user/" + name, Map.of("password", "password")).requireSuccess();
+                admin.put("/_security/user/" + name, Map.of("password", "password"))
+                        .requireSuccess();
             }
-            retryUntilSuccess("controller-3 has the users", () -> clients.connectUser("controller-3", "unchanged:password").get("/").requireSuccess());
+            retryUntilSuccess(
+                    "controller-3 has the users",
+                    () -> clients.connectUser("controller-3", "unchanged:password")
+                            .get("/")
+                            .requireSuccess());
             admin.put("/_security/role/last", "{}").requireSuccess();
             cluster.killNodes("controller-3");
-            retryUntilSuccess("a controller leads", () -> admin.put("/_security/user/changed", Map.of("password", "another one")).requireSuccess());
+            retryUntilSuccess(
+                    "a controller leads",
+                    () -> admin.put("/_security/user/changed", Map.of("password", "another one"))
+                            .requireSuccess());
             admin.delete("/_security/user/deleted").requireSuccess();
             cluster.killNodes("node-1", "controller-1", "controller-2");
             replaceMachines(cluster, "controller-1", "controller-2");
@@ -125,10 +143,14 @@ class MetadataLossIT {
 
             acceptLoss(cluster);
 
-            Polling.waitUntil("only the unchanged user is accepted", () -> names.stream()
-                    .map(name -> clients.connectUser("controller-3", name + ":password").get("/").status())
-                    .toList()
-                    .equals(List.of(401, 401, 200)));
+            Polling.waitUntil(
+                    "only the unchanged user is accepted",
+                    () -> names.stream()
+                            .map(name -> clients.connectUser("controller-3", name + ":password")
+                                    .get("/")
+                                    .status())
+                            .toList()
+                            .equals(List.of(401, 401, 200)));
         }
     }
 

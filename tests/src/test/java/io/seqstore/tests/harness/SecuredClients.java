@@ -1,5 +1,4 @@
 package io.seqstore.tests.harness;
-import javax.net.ssl.SSLContext;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +10,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import javax.net.ssl.SSLContext;
 
 /** Connects to the nodes of a cluster whose certificates {@code seqstore security init} wrote to one directory. */
 public final class SecuredClients {

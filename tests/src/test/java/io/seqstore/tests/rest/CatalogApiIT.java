@@ -331,10 +331,12 @@ class CatalogApiIT extends SharedCluster {
 
     @Test
     void storesReservedNamesAndFieldsPastTheLimit() {
-        first.sendRequest("PUT /reserved-names {'settings':{'mapping.total_fields.limit':0,'write.wait_for_active_shards':1}}");
+        first.sendRequest(
+                "PUT /reserved-names {'settings':{'mapping.total_fields.limit':0,'write.wait_for_active_shards':1}}");
         first.sendRequest("PUT /reserved-names/_doc/1?refresh {'_untyped':1,'extra':2}");
 
-        JsonNode hit = first.sendRequest("POST /reserved-names/_search {'query':{'term':{'extra':2}}}").at("/hits/hits/0");
+        JsonNode hit = first.sendRequest("POST /reserved-names/_search {'query':{'term':{'extra':2}}}")
+                .at("/hits/hits/0");
 
         assertThat(hit.path("_source").has("_untyped")).isTrue();
         assertThat(hit.path("_ignored")).extracting(JsonNode::asText).containsExactly("_untyped");

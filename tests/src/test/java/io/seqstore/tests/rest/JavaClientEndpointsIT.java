@@ -1,6 +1,6 @@
 package io.seqstore.tests.rest;
-import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 
+import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import co.elastic.clients.elasticsearch.ElasticsearchClient;
@@ -35,26 +35,43 @@ class JavaClientEndpointsIT {
     static void startNode(@TempDir Path directory) throws Exception {
         Path securityDirectory = directory.resolve("security");
         repository = directory.resolve("repository");
-        runSeqstore("security", "init", "--output-dir", securityDirectory.toString(), "node-1").requireStatus(0);
+        runSeqstore("security", "init", "--output-dir", securityDirectory.toString(), "node-1")
+                .requireStatus(0);
         cluster = TestCluster.builder(1)
                 .withSetting("security.directory", securityDirectory + "/{node}")
                 .withSetting("path.repo", repository.toString())
                 .create();
         cluster.startNodes("node-1");
         SecuredClients clients = new SecuredClients(cluster, securityDirectory);
-        RestClient restClient = RestClient.builder(HttpHost.create(clients.connectAdmin("node-1").getBaseUrl()))
+        RestClient restClient = RestClient.builder(
+                        HttpHost.create(clients.connectAdmin("node-1").getBaseUrl()))
                 .setHttpClientConfigCallback(builder -> builder.setSSLContext(clients.getSslContext()))
                 .setDefaultHeaders(new Header[] {new BasicHeader("Authorization", clients.getAdminAuthorization())})
                 .build();
         client = new ElasticsearchClient(new RestClientTransport(restClient, new JacksonJsonpMapper()));
-        client.ilm().putLifecycle(request -> request.name("policy").withJson(readJson(
-                "{'policy':{'phases':{'hot':{'actions':{'rollover':{'max_docs':9}}},'delete':{'min_age':'9d','actions':{'delete':{}}}}}}")));
-        client.indices().create(request -> request.index("app-1").withJson(readJson(
-                "{'aliases':{'app':{'is_write_index':true}},'settings':{'number_of_replicas':0,'index.lifecycle.name':'policy','index.lifecycle.rollover_alias':'app'}}")));
-        client.indices().putIndexTemplate(request -> request.name("stream").withJson(readJson(
-                "{'index_patterns':['stream'],'data_stream':{},'template':{'settings':{'number_of_replicas':0}}}")));
+        client.ilm()
+                .putLifecycle(
+                        request -> request.name("policy")
+                                .withJson(
+                                        readJson(
+                                                "{'policy':{'phases':{'hot':{'actions':{'rollover':{'max_docs':9}}},'delete':{'min_age':'9d','actions':{'delete':{}}}}}}")));
+        client.indices()
+                .create(
+                        request -> request.index("app-1")
+                                .withJson(
+                                        readJson(
+                                                "{'aliases':{'app':{'is_write_index':true}},'settings':{'number_of_replicas':0,'index.lifecycle.name':'policy','index.lifecycle.rollover_alias':'app'}}")));
+        client.indices()
+                .putIndexTemplate(
+                        request -> request.name("stream")
+                                .withJson(
+                                        readJson(
+                                                "{'index_patterns':['stream'],'data_stream':{},'template':{'settings':{'number_of_replicas':0}}}")));
         client.indices().createDataStream(request -> request.name("stream"));
-        client.index(request -> request.index("app").id("1").document(Map.of("text", "a", "number", 1)).refresh(Refresh.True));
+        client.index(request -> request.index("app")
+                .id("1")
+                .document(Map.of("text", "a", "number", 1))
+                .refresh(Refresh.True));
     }
 
     @AfterAll
@@ -92,7 +109,8 @@ class JavaClientEndpointsIT {
                 () -> client.indices().get(request -> request.index("app", "stream")),
                 () -> client.indices().getSettings(request -> request.includeDefaults(true)),
                 () -> client.indices().getMapping(),
-                () -> client.indices().getFieldMapping(request -> request.index("app").fields("*")),
+                () -> client.indices()
+                        .getFieldMapping(request -> request.index("app").fields("*")),
                 () -> client.indices().getAlias(),
                 () -> client.indices().resolveIndex(request -> request.name("*")),
                 () -> client.indices().stats(),
@@ -101,12 +119,17 @@ class JavaClientEndpointsIT {
                 () -> client.indices().forcemerge(),
                 () -> client.indices().refresh(),
                 () -> client.indices().getDataStream(),
-                () -> client.indices().rollover(request -> request.alias("app").dryRun(true).conditions(conditions -> conditions.maxDocs(1L))),
+                () -> client.indices()
+                        .rollover(request ->
+                                request.alias("app").dryRun(true).conditions(conditions -> conditions.maxDocs(1L))),
                 () -> client.ilm().getLifecycle(),
                 () -> client.ilm().explainLifecycle(request -> request.index("app,stream")),
-                () -> client.indices().putTemplate(request -> request.name("legacy").indexPatterns("legacy")),
+                () -> client.indices()
+                        .putTemplate(request -> request.name("legacy").indexPatterns("legacy")),
                 () -> client.indices().getTemplate(),
-                () -> client.cluster().putComponentTemplate(request -> request.name("component").template(template -> template)),
+                () -> client.cluster()
+                        .putComponentTemplate(
+                                request -> request.name("component").template(template -> template)),
                 () -> client.cluster().getComponentTemplate(),
                 () -> client.indices().getIndexTemplate());
     }
@@ -117,18 +140,27 @@ class JavaClientEndpointsIT {
                 () -> client.fieldCaps(request -> request.index("app").fields("*")),
                 () -> client.termsEnum(request -> request.index("app").field("text.keyword")),
                 () -> client.getSource(request -> request.index("app").id("1"), Map.class),
-                () -> client.mget(request -> request.docs(doc -> doc.index("absent").id("1")), Map.class),
-                () -> client.msearch(request -> request
-                        .searches(search -> search.header(header -> header.index("app")).body(body -> body))
-                        .searches(search -> search.header(header -> header.index("absent")).body(body -> body)), Map.class),
-                () -> client.deleteByQuery(request -> request.index("stream").query(query -> query.matchAll(all -> all))),
+                () -> client.mget(
+                        request -> request.docs(doc -> doc.index("absent").id("1")), Map.class),
+                () -> client.msearch(
+                        request -> request.searches(search -> search.header(header -> header.index("app"))
+                                        .body(body -> body))
+                                .searches(search -> search.header(header -> header.index("absent"))
+                                        .body(body -> body)),
+                        Map.class),
+                () -> client.deleteByQuery(
+                        request -> request.index("stream").query(query -> query.matchAll(all -> all))),
                 () -> {
-                    String id = client.openPointInTime(request -> request.index("app").keepAlive(time -> time.time("1m"))).id();
+                    String id = client.openPointInTime(
+                                    request -> request.index("app").keepAlive(time -> time.time("1m")))
+                            .id();
                     client.search(request -> request.pit(pit -> pit.id(id)), Map.class);
                     client.closePointInTime(request -> request.id(id));
                 },
                 () -> {
-                    String id = client.search(request -> request.index("app").scroll(time -> time.time("1m")), Map.class).scrollId();
+                    String id = client.search(
+                                    request -> request.index("app").scroll(time -> time.time("1m")), Map.class)
+                            .scrollId();
                     client.scroll(request -> request.scrollId(id), Map.class);
                     client.clearScroll(request -> request.scrollId(id));
                 });
@@ -137,15 +169,27 @@ class JavaClientEndpointsIT {
     @Test
     void decodesSnapshotResponses() {
         assertSuccess(
-                () -> client.snapshot().createRepository(request -> request.name("backup")
-                        .repository(type -> type.fs(fs -> fs.settings(settings -> settings.location(repository.toString()))))),
+                () -> client.snapshot()
+                        .createRepository(request -> request.name("backup")
+                                .repository(type -> type.fs(
+                                        fs -> fs.settings(settings -> settings.location(repository.toString()))))),
                 () -> client.snapshot().getRepository(),
-                () -> client.snapshot().create(request -> request.repository("backup").snapshot("first").waitForCompletion(true)),
-                () -> client.snapshot().get(request -> request.repository("backup").snapshot("*")),
-                () -> client.snapshot().status(request -> request.repository("backup").snapshot("first")),
-                () -> client.snapshot().restore(request -> request.repository("backup").snapshot("first").indices("app-1")
-                        .renamePattern("app").renameReplacement("restored").waitForCompletion(true)),
-                () -> client.snapshot().delete(request -> request.repository("backup").snapshot("first")),
+                () -> client.snapshot()
+                        .create(request ->
+                                request.repository("backup").snapshot("first").waitForCompletion(true)),
+                () -> client.snapshot()
+                        .get(request -> request.repository("backup").snapshot("*")),
+                () -> client.snapshot()
+                        .status(request -> request.repository("backup").snapshot("first")),
+                () -> client.snapshot()
+                        .restore(request -> request.repository("backup")
+                                .snapshot("first")
+                                .indices("app-1")
+                                .renamePattern("app")
+                                .renameReplacement("restored")
+                                .waitForCompletion(true)),
+                () -> client.snapshot()
+                        .delete(request -> request.repository("backup").snapshot("first")),
                 () -> client.snapshot().deleteRepository(request -> request.name("backup")));
     }
 
@@ -154,12 +198,16 @@ class JavaClientEndpointsIT {
         String role = "{'cluster':['monitor'],'indices':[{'names':['app*'],'privileges':['read']}]}";
         assertSuccess(
                 () -> client.security().authenticate(),
-                () -> client.security().putRole(request -> request.name("reader").withJson(readJson(role))),
+                () -> client.security()
+                        .putRole(request -> request.name("reader").withJson(readJson(role))),
                 () -> client.security().getRole(),
-                () -> client.security().putUser(request -> request.username("user").password("password").roles("reader")),
+                () -> client.security()
+                        .putUser(request ->
+                                request.username("user").password("password").roles("reader")),
                 () -> client.security().getUser(),
-                () -> client.security().createApiKey(request -> request.withJson(readJson(
-                        "{'name':'key','expiration':'1d','role_descriptors':{'reader':" + role + "}}"))),
+                () -> client.security()
+                        .createApiKey(request -> request.withJson(readJson(
+                                "{'name':'key','expiration':'1d','role_descriptors':{'reader':" + role + "}}"))),
                 () -> client.security().getApiKey(),
                 () -> client.security().invalidateApiKey(request -> request.name("key")),
                 () -> client.security().deleteUser(request -> request.username("user")),
@@ -167,7 +215,8 @@ class JavaClientEndpointsIT {
     }
 
     private static void assertSuccess(ThrowingCallable... requests) {
-        assertSoftly(softly -> List.of(requests).forEach(request -> softly.assertThatCode(request).doesNotThrowAnyException()));
+        assertSoftly(softly -> List.of(requests)
+                .forEach(request -> softly.assertThatCode(request).doesNotThrowAnyException()));
     }
 
     private static StringReader readJson(String singleQuotedJson) {

@@ -1,8 +1,8 @@
 package io.seqstore.tests.security;
-import com.fasterxml.jackson.databind.JsonNode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
@@ -57,7 +57,6 @@ class CredentialPartitionIT {
                     .forEach(name -> network.blockOneWay(name, "node-2"));
             admin.delete("/_security/user/revoked").requireSuccess();
             admin.put("/_security/user/new", USER).requireSuccess();
-            
 
             assertThat(Stream.of("revoked", "new", "unchanged").gather(Gatherers.mapConcurrent(3, fetchStatus)))
                     .containsExactly(503, 503, 200);

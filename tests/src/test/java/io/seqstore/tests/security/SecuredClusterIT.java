@@ -259,10 +259,12 @@ class SecuredClusterIT {
     @Test
     void refusesRolloverAliasUnlessTheRoleCoversEverySuccessor() {
         JsonClient tenant = createIndexKey("customer-7*", "all");
-        Map<String, String> settings = Map.of("lifecycle.name", "each", "lifecycle.rollover_alias", "customer-7-writes");
+        Map<String, String> settings =
+                Map.of("lifecycle.name", "each", "lifecycle.rollover_alias", "customer-7-writes");
 
         // The successor would be customer-000008.
-        assertThat(tenant.put("/customer-7", Map.of("settings", settings)).status()).isEqualTo(403);
+        assertThat(tenant.put("/customer-7", Map.of("settings", settings)).status())
+                .isEqualTo(403);
         tenant.put("/customer-7", null).requireSuccess();
         assertThat(tenant.put("/customer-7/_settings", settings).status()).isEqualTo(403);
         tenant.put("/customer-7-000001", Map.of("settings", settings)).requireSuccess();

@@ -1,4 +1,5 @@
 package io.seqstore.tests.indexing;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,6 +115,7 @@ class FieldTypesIT {
         writeDocuments("outage", List.of("{'status':200}"));
         String newFieldSearch = "{'query':{'range':{'late':{'gte':7}}},'aggs':{'sum':{'sum':{'field':'late'}}}}";
 
+        String pointInTimeSearch;
         cluster.killNodes(CONTROLLERS);
         try {
             writeDocuments("outage", Collections.nCopies(600, "{'status':'500','late':7}"));
@@ -121,6 +123,7 @@ class FieldTypesIT {
             assertNumericStatus("outage", "");
             assertThat(sendSearch("outage", "", newFieldSearch).status()).isEqualTo(503);
             assertThat(sendSearch("outage", "?q=7", "{}").status()).isEqualTo(503);
+            pointInTimeSearch = "{\"pit\":" + client.post("/outage/_pit?keep_alive=1m").requireSuccess().<ObjectNode>deepCopy().retain("id") + "}";
         } finally {
             cluster.startNodes(CONTROLLERS);
         }
@@ -132,6 +135,8 @@ class FieldTypesIT {
                             .requireSuccess());
             assertThat(response.at("/aggregations/sum/value").asInt()).isEqualTo(4_200);
         }
+        // The view keeps the untyped values, so the client must open another.
+        assertThat(client.post("/_search?q=late:7", pointInTimeSearch).status()).isEqualTo(404);
     }
 
     @Test

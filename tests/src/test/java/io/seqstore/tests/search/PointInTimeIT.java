@@ -93,6 +93,21 @@ class PointInTimeIT {
     }
 
     @Test
+    void findsAFieldThatGetsItsTypeThroughARaisedLimit() {
+        String settings = "{'settings':{'index.mapping.total_fields.limit':%d}}";
+        sendRequest(client, "PUT", "/raised", settings.formatted(1)).requireSuccess();
+        sendRequest(client, "PUT", "/raised/_doc/1?refresh=true", "{'first':1,'code':7}").requireSuccess();
+        sendRequest(client, "PUT", "/raised/_settings", settings.formatted(10)).requireSuccess();
+
+        String id = openPointInTime("raised", "1m");
+
+        JsonResponse response =
+                sendRequest(client, "POST", "/_search", "{'query':{'term':{'code':7}},'pit':{'id':'" + id + "'}}");
+        closePointInTime(id).requireSuccess();
+        assertThat(response.requireSuccess().at("/hits/hits")).hasSize(1);
+    }
+
+    @Test
     void returnsEachDocumentOnceWithEveryTiebreaker() {
         fillIndex("ties", 6, DOCUMENT_COUNT);
         for (String keys : List.of(

@@ -1,0 +1,128 @@
+package io.seqstore.tests.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestTools;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonResponse;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Release 0.2.0 has another search index format, and indexes some values wrongly. No copy may read the other format. */
+@Tag("external")
+class SearchUpgradeIT {
+    private static final String CURRENT_BUILD = System.getProperty("java.class.path");
+    private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
+
+    /** Enough for a primary to assign parts to its replicas. */
+    private static final int BULK_SIZE = 20_000;
+
+    /** The path "note" is past the field limit, and "code" has a variant. The formats encode both differently. */
+    private static final String DOCUMENT = "{'index':{}}\n{'size':2,'code':[1,'none'],'note':'disk full'}\n";
+
+    private static final String SEARCH = """
+            {'size':3,'sort':'size','track_total_hits':true,'highlight':{'fields':{'note':{}}},
+             'query':{'bool':{'filter':[{'exists':{'field':'note'}},{'match_phrase':{'note':'disk full'}},
+                                        {'term':{'code.keyword':'none'}},{'match':{'code':'none'}}]}},
+             'aggs':{'codes':{'terms':{'field':'code'},'aggs':{'sum':{'sum':{'field':'size'}}}}}}""";
+
+    private final Set<String> upgradedNodes = new HashSet<>();
+    private TestCluster cluster;
+    private int documentCount;
+
+    @Test
+    void answersFromEveryCopyDuringAnUpgradeAndARollback() throws Exception {
+        // The nodes load the fault injector from the test classes.
+        Path testClasses = Path.of(
+                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
+        String previousBuild =
+                TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
+        try (TestCluster started = TestCluster.builder(NODES.size())
+                .withSetting("indexing.memory_limit", "32mb")
+                .withClassPath(previousBuild)
+                .start()) {
+            cluster = started;
+            sendRequest("node-1", "PUT", "/logs", """
+                    {'settings':{'number_of_shards':2,'number_of_replicas':2,'index.mapping.total_fields.limit':2}}""")
+                    .requireSuccess();
+            cluster.waitForGreen();
+            writeAndVerify();
+            // Release 0.2.0 indexes this string as the number 500.
+            sendRequest("node-1", "PUT", "/logs/_doc/suffixed?refresh=true", "{'code':'500d'}")
+                    .requireSuccess();
+
+            for (String build : List.of(CURRENT_BUILD, previousBuild, CURRENT_BUILD)) {
+                for (String nodeName : NODES) {
+                    restartNode(nodeName, build, nodeName.equals("node-2") && upgradedNodes.contains("node-1"));
+                    writeAndVerify();
+                }
+            }
+            cluster.getClient().put("/_cluster/feature_level/2", null).requireSuccess();
+            restartNode("node-1", CURRENT_BUILD, false);
+            writeAndVerify();
+
+            for (String nodeName : NODES) {
+                assertThat(cluster.readLog(nodeName)).doesNotContain("is corrupt", "failed and will be");
+            }
+        }
+    }
+
+    private void restartNode(String nodeName, String build, boolean erasesDisk) throws Exception {
+        cluster.getClient().post("/logs/_flush").requireSuccess();
+        cluster.stopNodes(nodeName);
+        if (erasesDisk) {
+            cluster.eraseDisk(nodeName);
+        }
+        cluster.setClassPath(nodeName, build);
+        cluster.startNodes(nodeName);
+        cluster.waitForGreen();
+        if (build.equals(CURRENT_BUILD)) {
+            upgradedNodes.add(nodeName);
+        } else {
+            upgradedNodes.remove(nodeName);
+        }
+    }
+
+    private void writeAndVerify() {
+        JsonNode bulk = sendRequest("node-1", "POST", "/logs/_bulk?refresh=true", DOCUMENT.repeat(BULK_SIZE))
+                .requireSuccess();
+        assertThat(bulk.required("errors").asBoolean()).isFalse();
+        documentCount += BULK_SIZE;
+
+        for (String copyNode : NODES) {
+            for (String coordinator : NODES) {
+                JsonNode response = searchCopy(coordinator, copyNode, SEARCH);
+                String description = "copy on %s through %s, upgraded %s".formatted(copyNode, coordinator, upgradedNodes);
+                assertThat(response.at("/hits/total/value").asInt()).as(description).isEqualTo(documentCount);
+                assertThat(response.at("/hits/hits").findValuesAsText("_id")).as(description).hasSize(3);
+                assertThat(response.at("/aggregations/codes/buckets/0/sum/value").asInt())
+                        .as(description)
+                        .isEqualTo(2 * documentCount);
+            }
+        }
+        for (String copyNode : upgradedNodes) {
+            assertThat(searchCopy(copyNode, copyNode, "{'query':{'term':{'code':500}}}").at("/hits/hits"))
+                    .as("documents that release 0.2.0 indexed, on %s", copyNode)
+                    .isEmpty();
+        }
+    }
+
+    /** A copy may refuse searches while it rebuilds its index, but its first answer must be right. */
+    private JsonNode searchCopy(String coordinator, String copyNode, String search) {
+        return Polling.retryUntilSuccess(
+                "a search on " + copyNode,
+                () -> sendRequest(coordinator, "POST", "/logs/_search?preference=_only_nodes:" + copyNode, search)
+                        .requireSuccess());
+    }
+
+    private JsonResponse sendRequest(String nodeName, String method, String path, String body) {
+        return cluster.getClient(nodeName).send(method, path, body.replace('\'', '"'));
+    }
+}

@@ -75,10 +75,17 @@ final class FieldEntries {
         return INDEX_ENTRIES.findValue(metadata, Long.toString(indexId));
     }
 
+    /** The result refers only to the compressed entries, not to {@code metadata}. */
     static DynamicFields readFields(ClusterMetadata metadata, IndexEntry entry) {
+        FieldSet fieldSet =
+                entry.fieldSet == null ? null : Objects.requireNonNull(FIELD_SETS.findValue(metadata, entry.fieldSet));
+        return new DynamicFields(() -> selectFields(entry, fieldSet));
+    }
+
+    private static List<DynamicField> selectFields(IndexEntry entry, @Nullable FieldSet fieldSet) {
         List<DynamicField> fields = new ArrayList<>();
-        if (entry.fieldSet != null) {
-            List<DynamicField> shared = readFieldSet(metadata, entry.fieldSet).getFields();
+        if (fieldSet != null) {
+            List<DynamicField> shared = DECODED_SETS.get(fieldSet).getFields();
             BitSet omitted = BitSet.valueOf(Objects.requireNonNull(entry.omitted));
             IntStream.range(0, shared.size())
                     .filter(index -> !omitted.get(index))
@@ -87,7 +94,7 @@ final class FieldEntries {
         if (entry.added != null) {
             fields.addAll(decodeFields(entry.added).getFields());
         }
-        return new DynamicFields(fields);
+        return fields;
     }
 
     /** Returns a transaction that stores {@code fields}, unless the entry of the index changed since {@code metadata}. */

@@ -13,6 +13,7 @@ import io.seqstore.search.index.RangeRequest;
 import io.seqstore.search.index.RemoteBuilder;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
+import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.storage.DerivedData;
 import io.seqstore.storage.History;
@@ -45,7 +46,9 @@ final class CopyIndexer implements DerivedData {
     /** A commit that is due waits this long for the merge of its small segments. Replicas wait longer for its offer. */
     private static final Duration TAIL_MERGE_TIMEOUT = Duration.ofSeconds(5);
 
-    private final Path directory;
+    /** Where releases 0.1.0 and 0.2.0 kept the index. */
+    private final Path legacyDirectory;
+
     private final IndexLifecycle lifecycle;
     private final FieldScanner scanner;
     private final HistorySource source;
@@ -57,6 +60,7 @@ final class CopyIndexer implements DerivedData {
     private final IndexWaiters viewWaiters = new IndexWaiters();
     private final IndexWaiters commitWaiters = new IndexWaiters();
     private final IndexWaiters mergeWaiters = new IndexWaiters();
+    private final IndexWaiters reindexWaiters = new IndexWaiters();
     private final CopyTasks tasks = new CopyTasks(this::handleFailure, this::scheduleWork);
 
     private long lastCleanNanos = System.nanoTime();
@@ -70,10 +74,13 @@ final class CopyIndexer implements DerivedData {
         this.source = source;
         this.settings = settings;
         this.pool = pool;
-        this.directory = directory;
+        legacyDirectory = directory;
         history = source.history();
         scanner = new FieldScanner(source);
-        lifecycle = new IndexLifecycle(directory, source);
+        // Each release deletes the sibling of another format and rebuilds the index, so none opens files that it cannot
+        // read.
+        lifecycle = new IndexLifecycle(
+                directory.resolveSibling(directory.getFileName() + "-v" + SegmentData.FORMAT_VERSION), source);
     }
 
     CompletableFuture<SearchView> acquireView(long minimumSeqNo) {
@@ -87,6 +94,12 @@ final class CopyIndexer implements DerivedData {
                 throw createFailureError(e);
             }
         });
+    }
+
+    /** Completes once no segment awaits reindexing, or the reindexing waits for a controller quorum. */
+    CompletableFuture<?> awaitReindexing(long minimumSeqNo) {
+        // A view compares the segments with the latest catalog.
+        return acquireView(minimumSeqNo).thenAccept(SearchView::close).thenCompose(_ -> addWaiter(reindexWaiters, -1));
     }
 
     synchronized CompletableFuture<Void> flushIndex() {
@@ -213,7 +226,10 @@ final class CopyIndexer implements DerivedData {
             throw StoreException.ofUnavailableShard("this copy has no stable operations up to seqNo=" + seqNo);
         }
         return scanner.readRecordedFields(
-                directory, history.getDerivedSummary(), history.getCompactedSeqNo(), history.getStableCheckpoint());
+                legacyDirectory,
+                history.getDerivedSummary(),
+                history.getCompactedSeqNo(),
+                history.getStableCheckpoint());
     }
 
     @Override
@@ -351,7 +367,14 @@ final class CopyIndexer implements DerivedData {
         SegmentOffer<MergedSegment> offer = sharing.merges.peekOffer();
         if (merger.needsReindexing()) {
             tasks.submitTask(CopyTasks.Kind.MERGE, pool.getExecutor(Priority.MERGE), merger::reindexSegment);
-        } else if (offer != null
+            return;
+        }
+        if (reindexWaiters.hasWaiterUpTo(-1)) {
+            CompletableFuture<ShardIndex> reindexed = reindexWaiters.detachUpTo(-1);
+            // The waiters must not run under this monitor.
+            Thread.startVirtualThread(() -> reindexed.complete(current.index()));
+        }
+        if (offer != null
                 && indexedSeqNo >= Math.max(offer.description().minimumSeqNo(), current.minimumVisibleSeqNo())) {
             tasks.submitTask(
                     CopyTasks.Kind.MERGE,
@@ -465,6 +488,7 @@ final class CopyIndexer implements DerivedData {
         viewWaiters.failAll(error);
         commitWaiters.failAll(error);
         mergeWaiters.failAll(error);
+        reindexWaiters.failAll(error);
     }
 
     private static StoreException createFailureError(Throwable failure) {

@@ -79,6 +79,12 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         });
     }
 
+    /** Completes once a view that covers {@code minimumSeqNo} would have every field whose type can be decided now. */
+    public CompletableFuture<Void> awaitReindexing(ShardId shardId, long minimumSeqNo) {
+        return callIndexer(
+                shardId, indexer -> indexer.awaitReindexing(minimumSeqNo).thenAccept(_ -> {}));
+    }
+
     public FieldTypeService getFieldTypes() {
         return fieldTypes;
     }

@@ -23,7 +23,7 @@ record OpenIndex(ShardIndex index, long minimumVisibleSeqNo) {
 
     /**
      * Opens the index in {@code directory}, or an empty one if {@code discard} is set or compaction has dropped operations
-     * that it lacks. The caller holds a history lease. Sibling directories belong to other histories, and are deleted.
+     * that it lacks. The caller holds a history lease. Sibling directories belong to other histories or formats, and are deleted.
      */
     static OpenIndex open(Path directory, HistorySource source, IndexResources resources, boolean discard)
             throws IOException {

@@ -18,6 +18,7 @@ import io.seqstore.node.shard.Peers;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.execution.SearchState;
+import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
@@ -95,7 +96,9 @@ public final class DistributedSearch implements AutoCloseable {
                     : failure;
             boolean readsOpenViews = scrollTotalHits >= 0 || request.pointInTime() != null;
             // No retry can succeed on such a view.
-            throw readsOpenViews && cause.getType().equals(History.REPLACED_ERROR_TYPE)
+            throw readsOpenViews
+                            && Set.of(History.REPLACED_ERROR_TYPE, ViewFields.UNDECIDED_ERROR_TYPE)
+                                    .contains(cause.getType())
                     ? new StoreException(404, "search_context_missing_exception", cause.getReason())
                     : failure;
         }

@@ -112,6 +112,11 @@ public final class PointsInTime {
         }
 
         @Override
+        public boolean awaitsReindexing() {
+            return true;
+        }
+
+        @Override
         public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
             contexts.retainAsPointInTime(context, keepAlive, maxCount);
             return CompletableFuture.completedFuture(response);

@@ -30,6 +30,11 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
 
         /** Appends the result. The context is removed afterwards unless it is retained or has a pending fetch. */
         CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context);
+
+        /** Returns whether the views serve later queries, which may need the fields that are being indexed again. */
+        default boolean awaitsReindexing() {
+            return false;
+        }
     }
 
     interface OperationFactory {
@@ -78,6 +83,10 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
         CompletableFuture<Long> seqNo = request.readsOpenViews()
                 ? CompletableFuture.completedFuture(-1L)
                 : renewer.awaitRecentView(target.shardId());
+        if (operation.awaitsReindexing()) {
+            seqNo = seqNo.thenCompose(covered ->
+                    views.indexing().awaitReindexing(target.shardId(), covered).thenApply(_ -> covered));
+        }
         Duration viewTimeout = Collections.min(List.of(request.viewTimeout(), request.timeout()));
         return seqNo.orTimeout(viewTimeout.toMillis(), TimeUnit.MILLISECONDS)
                 .handleAsync(

@@ -5,6 +5,7 @@ import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TypeVerifier {
     /** @param settledCatalog a catalog under which all untyped paths of the segment are past the field limit */
-    private record State(boolean hasUntypedValues, @Nullable FieldCatalog settledCatalog) {}
+    private record State(boolean hasUntypedValues, @Nullable WeakReference<FieldCatalog> settledCatalog) {}
 
     /** The segments whose fields are all in {@link #knownFields}. */
     private final Map<SegmentInfo, State> states = new WeakHashMap<>();
@@ -107,7 +108,7 @@ final class TypeVerifier {
     }
 
     private boolean hasSettledValues(SegmentLeaf segment, State state, FieldCatalog catalog) {
-        if (!state.hasUntypedValues || catalog.equals(state.settledCatalog)) {
+        if (!state.hasUntypedValues || (state.settledCatalog != null && state.settledCatalog.refersTo(catalog))) {
             return true;
         }
         PathDictionary paths = PathDictionary.ofUntypedPaths(List.of(segment));
@@ -121,7 +122,7 @@ final class TypeVerifier {
                                         && paths.hasPrefix(field.name() + ".")))
                 : !paths.hasPrefix("");
         if (settled) {
-            states.put(segment.getInfo(), new State(true, catalog));
+            states.put(segment.getInfo(), new State(true, new WeakReference<>(catalog)));
         }
         return settled;
     }

@@ -1,6 +1,5 @@
 package io.seqstore.search.mapping;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
 
@@ -12,14 +11,10 @@ import java.util.List;
 public record DynamicField(List<FieldMapping> variants) {
     private static final Interner<DynamicField> INTERNER = Interner.newWeakInterner();
 
-    private static final Interner<JsonNode> DEFINITIONS = Interner.newWeakInterner();
-
     /** Returns the same object for equal fields, because the indices of one template share most of theirs. */
     static DynamicField of(List<FieldMapping> variants) {
-        return INTERNER.intern(new DynamicField(variants.stream()
-                .map(variant ->
-                        FieldMapping.parseFieldOrObject(variant.name(), DEFINITIONS.intern(variant.definition())))
-                .toList()));
+        return INTERNER.intern(
+                new DynamicField(variants.stream().map(FieldMapping::intern).toList()));
     }
 
     public FieldMapping getType() {

@@ -3,6 +3,7 @@ package io.seqstore.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -17,22 +19,47 @@ import org.jspecify.annotations.Nullable;
 public final class DynamicFields {
     public static final DynamicFields EMPTY = new DynamicFields(List.of());
 
-    private final List<DynamicField> fields;
-    private final List<FieldMapping> containers;
-    private final long pathBytes;
+    private record Content(List<DynamicField> fields, List<FieldMapping> containers, long pathBytes) {
+        static Content of(Collection<DynamicField> fields) {
+            List<DynamicField> sorted = fields.stream()
+                    .sorted(Comparator.comparing(DynamicField::getPath))
+                    .toList();
+            return new Content(
+                    sorted,
+                    sorted.stream()
+                            .map(DynamicField::getType)
+                            .filter(FieldMapping::isContainer)
+                            .toList(),
+                    sorted.stream()
+                            .mapToLong(field -> countPathBytes(field.getPath()))
+                            .sum());
+        }
+    }
+
+    private final Supplier<Content> loader;
+    private volatile SoftReference<@Nullable Content> cachedContent = new SoftReference<>(null);
 
     /** The paths of {@code fields} must be distinct. */
     public DynamicFields(Collection<DynamicField> fields) {
-        this.fields = fields.stream()
-                .sorted(Comparator.comparing(DynamicField::getPath))
-                .toList();
-        containers = this.fields.stream()
-                .map(DynamicField::getType)
-                .filter(FieldMapping::isContainer)
-                .toList();
-        pathBytes = fields.stream()
-                .mapToLong(field -> countPathBytes(field.getPath()))
-                .sum();
+        Content content = Content.of(fields);
+        loader = () -> content;
+    }
+
+    /**
+     * Creates fields that the garbage collector may reclaim between uses, so that idle copies and open views of any number
+     * of indices fit the heap. {@code decoder} must always return equal fields.
+     */
+    public DynamicFields(Supplier<Collection<DynamicField>> decoder) {
+        loader = () -> Content.of(decoder.get());
+    }
+
+    private Content getContent() {
+        Content content = cachedContent.get();
+        if (content == null) {
+            content = loader.get();
+            cachedContent = new SoftReference<>(content);
+        }
+        return content;
     }
 
     public static DynamicFields readFrom(WireReader reader) {
@@ -51,7 +78,7 @@ public final class DynamicFields {
         writer.writeCollection(
                 definitionIds.keySet(), (definition, output) -> output.writeString(definition.toString()));
         writer.writeCollection(
-                fields,
+                getFields(),
                 (field, output) -> output.writeString(field.getPath())
                         .writeCollection(
                                 field.variants(),
@@ -60,13 +87,13 @@ public final class DynamicFields {
     }
 
     public List<DynamicField> getFields() {
-        return fields;
+        return getContent().fields;
     }
 
     /** Returns the variants of all paths. The type of a path precedes its other variants and the paths below it. */
     public List<FieldMapping> listVariants() {
         List<FieldMapping> variants = new ArrayList<>();
-        fields.forEach(field -> variants.addAll(field.variants()));
+        getFields().forEach(field -> variants.addAll(field.variants()));
         return variants;
     }
 
@@ -82,7 +109,7 @@ public final class DynamicFields {
 
     /** Returns false if variants of {@code earlier} are missing, which only a loss of cluster metadata causes. */
     public boolean includes(DynamicFields earlier) {
-        return earlier.fields.stream()
+        return earlier.getFields().stream()
                 .allMatch(field -> Collections.indexOfSubList(getVariants(field.getPath()), field.variants()) == 0);
     }
 
@@ -98,11 +125,11 @@ public final class DynamicFields {
 
     /** Returns the types that decide what happens to the paths below them, outer ones first. */
     List<FieldMapping> getContainers() {
-        return containers;
+        return getContent().containers;
     }
 
     long getPathBytes() {
-        return pathBytes;
+        return getContent().pathBytes;
     }
 
     static int countPathBytes(String path) {
@@ -115,6 +142,7 @@ public final class DynamicFields {
     }
 
     private @Nullable DynamicField findCeilingField(String path) {
+        List<DynamicField> fields = getFields();
         int low = 0;
         int high = fields.size();
         while (low < high) {

@@ -62,7 +62,7 @@ public final class DynamicFieldsBuilder {
 
     /** Adds {@code field} as the next variant of its path if it can be one, and returns whether it did. */
     public boolean proposeField(FieldMapping field, long timestampMillis) {
-        return acceptProposal(createProposal(field, timestampMillis));
+        return !isPastLimit(field.name()) && addVariant(createProposal(field.intern(), timestampMillis));
     }
 
     /** Adds the proposed variant if its assumptions hold and the field limit permits, and returns whether it did. */

@@ -23,6 +23,9 @@ public final class FieldCatalog {
     /** Keeps the dynamic fields of an index within one metadata transaction, whatever its field limit. */
     static final long MAX_PATH_BYTES = 2 << 20;
 
+    /** One document can have every path, and building its segment takes about 5 KB for each one that has a type. */
+    private static final long MAX_PATH_COUNT = Runtime.getRuntime().maxMemory() / (16 << 10);
+
     private final Mapping mapping;
     private final DynamicFields dynamicFields;
     private final int fieldLimit;
@@ -82,7 +85,7 @@ public final class FieldCatalog {
     }
 
     boolean isLimitReached(int pathCount, long pathBytes) {
-        return pathCount >= fieldLimit || pathBytes >= MAX_PATH_BYTES;
+        return pathCount >= Math.min(fieldLimit, MAX_PATH_COUNT) || pathBytes >= MAX_PATH_BYTES;
     }
 
     boolean hasDefinition(String path) {

@@ -2,6 +2,7 @@ package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Interner;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ public record FieldMapping(
                             + "store meta ignore_malformed eager_global_ordinals index_options index_phrases index_prefixes "
                             + "term_vector fielddata time_series_dimension time_series_metric")
                     .split(" "));
+
+    private static final Interner<JsonNode> DEFINITIONS = Interner.newWeakInterner();
+    private static final Interner<FieldMapping> RECEIVED_FIELDS = Interner.newWeakInterner();
 
     /** Parses and validates the definition of the field {@code name}, or throws a status 400 error. */
     public static FieldMapping parse(String name, JsonNode definition) {
@@ -71,7 +75,14 @@ public record FieldMapping(
     }
 
     public static FieldMapping readFrom(WireReader reader) {
-        return parseFieldOrObject(reader.readString(), Mapping.readJson(reader.readString()));
+        // All shards of an index can propose the same fields at once.
+        return RECEIVED_FIELDS.intern(
+                parseFieldOrObject(reader.readString(), DEFINITIONS.intern(Mapping.readJson(reader.readString()))));
+    }
+
+    /** Returns an equal field that shares its JSON tree, which is most of its heap, with the others of its definition. */
+    FieldMapping intern() {
+        return parseFieldOrObject(name, DEFINITIONS.intern(definition));
     }
 
     public void writeTo(WireWriter writer) {

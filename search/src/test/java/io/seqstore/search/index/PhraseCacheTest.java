@@ -3,14 +3,12 @@ package io.seqstore.search.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.search.index.segment.ExactPhraseQuery;
-import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.LeafReaderContext;
@@ -106,26 +104,6 @@ class PhraseCacheTest {
                                 .iterator()
                                 .nextDoc())
                         .isZero();
-            }
-        }
-    }
-
-    @Test
-    void dropsCachedMatchesWhenTheVerificationExpires() throws IOException {
-        try (TestIndex index = new TestIndex(directory, "{}")) {
-            for (int number = 0; number < 100; number++) {
-                index.index("id-" + number, "{\"text\":\"a b\"}");
-            }
-            try (SearchView view = index.acquireView()) {
-                IndexSearcher searcher = view.getSearcher();
-                Query query = ExactPhraseQuery.optimizePhrase(createPhrase(view, "a b"), _ -> {});
-                findTopHits(searcher, query);
-                findTopHits(searcher, query);
-                Weight weight = searcher.createWeight(query, ScoreMode.COMPLETE, 1);
-                LeafReaderContext leaf = searcher.getLeafContexts().getFirst();
-                assertThat(weight.count(leaf)).isEqualTo(100);
-                ((SegmentLeaf) leaf.reader()).expireOldVerification(System.nanoTime() + TimeUnit.MINUTES.toNanos(2));
-                assertThat(weight.count(leaf)).isEqualTo(-1);
             }
         }
     }

@@ -1,9 +1,9 @@
 package io.seqstore.tests.indexing;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -123,7 +123,11 @@ class FieldTypesIT {
             assertNumericStatus("outage", "");
             assertThat(sendSearch("outage", "", newFieldSearch).status()).isEqualTo(503);
             assertThat(sendSearch("outage", "?q=7", "{}").status()).isEqualTo(503);
-            pointInTimeSearch = "{\"pit\":" + client.post("/outage/_pit?keep_alive=1m").requireSuccess().<ObjectNode>deepCopy().retain("id") + "}";
+            pointInTimeSearch = "{\"pit\":"
+                    + client.post("/outage/_pit?keep_alive=1m")
+                            .requireSuccess()
+                            .<ObjectNode>deepCopy()
+                            .retain("id") + "}";
         } finally {
             cluster.startNodes(CONTROLLERS);
         }

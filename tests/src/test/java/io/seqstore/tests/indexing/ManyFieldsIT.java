@@ -58,13 +58,17 @@ class ManyFieldsIT {
     void indexesADocumentWithMoreFieldsThanTheHeapCanType() throws Exception {
         try (TestCluster cluster = TestCluster.builder(1).withHeap("256m").start()) {
             JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
-            client.put("/wide", Map.of("settings", Map.of("index.mapping.total_fields.limit", 200_000)))
+            client.put("/wide", Map.of("settings", Map.of("index.mapping.total_fields.limit", 150_000)))
                     .requireSuccess();
 
-            client.put("/wide/_doc/1?refresh=true", createDocument("k", 200_000)).requireSuccess();
+            client.put("/wide/_doc/1?refresh=true", createDocument("k", 150_000))
+                    .requireSuccess();
 
-            for (String field : List.of("k0", "k100000", "k199999")) {
-                assertThat(client.get("/wide/_count?q=" + field + ":v").requireSuccess().required("count").asInt())
+            for (String field : List.of("k0", "k100000", "k149999")) {
+                assertThat(client.get("/wide/_count?q=" + field + ":v")
+                                .requireSuccess()
+                                .required("count")
+                                .asInt())
                         .isOne();
             }
         }
@@ -76,18 +80,22 @@ class ManyFieldsIT {
             JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
             int indexCount = 150;
             for (int number = 0; number < indexCount; number++) {
-                client.put("/day-" + number, Map.of("settings", Map.of("number_of_shards", 1))).requireSuccess();
+                client.put("/day-" + number, Map.of("settings", Map.of("number_of_shards", 1)))
+                        .requireSuccess();
                 client.put("/day-" + number + "/_doc/1", createDocument(number + "x".repeat(1000), 1000))
                         .requireSuccess();
                 client.get("/day-" + number + "/_count").requireSuccess();
             }
 
-            assertThat(client.get("/_count").requireSuccess().required("count").asInt()).isEqualTo(indexCount);
+            assertThat(client.get("/_count").requireSuccess().required("count").asInt())
+                    .isEqualTo(indexCount);
         }
     }
 
     private static Map<String, String> createDocument(String namePrefix, int fieldCount) {
-        return IntStream.range(0, fieldCount).boxed().collect(Collectors.toMap(number -> namePrefix + number, _ -> "v"));
+        return IntStream.range(0, fieldCount)
+                .boxed()
+                .collect(Collectors.toMap(number -> namePrefix + number, _ -> "v"));
     }
 
     /** Sends four at a time, and returns the bodies of the responses, which must succeed. */

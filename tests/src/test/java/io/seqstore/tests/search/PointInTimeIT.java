@@ -96,7 +96,8 @@ class PointInTimeIT {
     void findsAFieldThatGetsItsTypeThroughARaisedLimit() {
         String settings = "{'settings':{'index.mapping.total_fields.limit':%d}}";
         sendRequest(client, "PUT", "/raised", settings.formatted(1)).requireSuccess();
-        sendRequest(client, "PUT", "/raised/_doc/1?refresh=true", "{'first':1,'code':7}").requireSuccess();
+        sendRequest(client, "PUT", "/raised/_doc/1?refresh=true", "{'first':1,'code':7}")
+                .requireSuccess();
         sendRequest(client, "PUT", "/raised/_settings", settings.formatted(10)).requireSuccess();
 
         String id = openPointInTime("raised", "1m");

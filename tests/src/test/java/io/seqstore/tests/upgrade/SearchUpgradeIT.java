@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonResponse;
 import java.io.File;
 import java.nio.file.Path;
@@ -50,8 +50,7 @@ class SearchUpgradeIT {
                 .start()) {
             cluster = started;
             sendRequest("node-1", "PUT", "/logs", """
-                    {'settings':{'number_of_shards':2,'number_of_replicas':2,'index.mapping.total_fields.limit':2}}""")
-                    .requireSuccess();
+                    {'settings':{'number_of_shards':2,'number_of_replicas':2,'index.mapping.total_fields.limit':2}}""").requireSuccess();
             cluster.waitForGreen();
             writeAndVerify();
             // Release 0.2.0 indexes this string as the number 500.
@@ -99,16 +98,23 @@ class SearchUpgradeIT {
         for (String copyNode : NODES) {
             for (String coordinator : NODES) {
                 JsonNode response = searchCopy(coordinator, copyNode, SEARCH);
-                String description = "copy on %s through %s, upgraded %s".formatted(copyNode, coordinator, upgradedNodes);
-                assertThat(response.at("/hits/total/value").asInt()).as(description).isEqualTo(documentCount);
-                assertThat(response.at("/hits/hits").findValuesAsText("_id")).as(description).hasSize(3);
-                assertThat(response.at("/aggregations/codes/buckets/0/sum/value").asInt())
+                String description =
+                        "copy on %s through %s, upgraded %s".formatted(copyNode, coordinator, upgradedNodes);
+                assertThat(response.at("/hits/total/value").asInt())
+                        .as(description)
+                        .isEqualTo(documentCount);
+                assertThat(response.at("/hits/hits").findValuesAsText("_id"))
+                        .as(description)
+                        .hasSize(3);
+                assertThat(response.at("/aggregations/codes/buckets/0/sum/value")
+                                .asInt())
                         .as(description)
                         .isEqualTo(2 * documentCount);
             }
         }
         for (String copyNode : upgradedNodes) {
-            assertThat(searchCopy(copyNode, copyNode, "{'query':{'term':{'code':500}}}").at("/hits/hits"))
+            assertThat(searchCopy(copyNode, copyNode, "{'query':{'term':{'code':500}}}")
+                            .at("/hits/hits"))
                     .as("documents that release 0.2.0 indexed, on %s", copyNode)
                     .isEmpty();
         }

@@ -15,6 +15,9 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     /** An upper estimate of the memory for one byte of source. */
     private static final int MAX_EXPANSION_FACTOR = 32;
 
+    /** The heap of one field apart from its pooled arrays: its builder, encoder and entry in the field directory. */
+    private static final int FIELD_OVERHEAD_BYTES = 1536;
+
     /** A document cannot be split, so only one builder in the process at a time takes those that may exceed its limit. */
     private static final ReentrantLock LARGE_DOCUMENT_LOCK = new ReentrantLock(true);
 
@@ -67,7 +70,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     /** Returns the used fraction of the memory limit. Writing needs about as much memory again as collecting. */
     public double getMemoryRatio() {
-        return 2.0 * buffers.getUsedBytes() / memoryLimitBytes;
+        return (2.0 * buffers.getUsedBytes() + (double) FIELD_OVERHEAD_BYTES * fields.size()) / memoryLimitBytes;
     }
 
     /** Writes the fields. Call it at most once. */

@@ -13,8 +13,12 @@ public final class MappedReads {
      * index is marked for a rebuild and {@code CorruptDataException} is thrown, so the action's output must be discarded.
      */
     public static void runGuarded(List<SegmentLeaf> segments, IORunnable action) throws IOException {
-        long nowNanos = System.nanoTime();
-        segments.forEach(segment -> segment.expireOldVerification(nowNanos));
+        for (SegmentLeaf leaf : segments) {
+            // A mapped page can be damaged at any time, so each action verifies the pages that it reads.
+            if (!leaf.isOnHeap()) {
+                leaf.segment.data.expireVerification();
+            }
+        }
         try {
             verifyLengths(segments);
             try {

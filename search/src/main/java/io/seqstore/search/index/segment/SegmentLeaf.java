@@ -56,11 +56,6 @@ public final class SegmentLeaf extends PlainLeafReader {
         segment.data.copyBytes(offset, length, target);
     }
 
-    /** Call it before a search: pages that were verified long before {@code nowNanos} are then verified again. */
-    public void expireOldVerification(long nowNanos) {
-        segment.expireOldVerification(nowNanos);
-    }
-
     /** Returns the documents that have one of the ascending {@code seqNos}. */
     public int[] findDocuments(long[] seqNos) {
         int start = findCeilingIndex(seqNos, segment.info.firstSeqNo());

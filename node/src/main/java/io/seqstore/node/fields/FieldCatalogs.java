@@ -7,7 +7,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
-import io.seqstore.node.catalog.MappingUpdates;
+import io.seqstore.search.mapping.MappingUpdates;
 import io.seqstore.node.fields.FieldEntries.IndexEntry;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;

@@ -18,6 +18,10 @@ import org.apache.lucene.util.StringHelper;
 
 /** The terms of one of the {@link KeyedFields} in some segments, those of deleted documents included. */
 record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
+    static PathDictionary ofUndecidedObjects(List<SegmentLeaf> segments) {
+        return new PathDictionary(segments, KeyedFields.UNDECIDED_OBJECTS);
+    }
+
     static PathDictionary ofUntypedPaths(List<SegmentLeaf> segments) {
         return new PathDictionary(segments, KeyedFields.UNTYPED_PATHS);
     }

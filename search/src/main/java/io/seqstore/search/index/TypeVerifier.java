@@ -1,4 +1,5 @@
 package io.seqstore.search.index;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
 
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the segments of one copy with the catalog of their index. A segment is <em>unsettled</em> if it has an untyped
- * value at a path that has a type or can get one, or a field that the catalog lacks. Searches that need such a path are
+ * value at a path that has a type or can get one, an undecided object that no longer is past the field limit, or a field that the catalog lacks. Searches that need such a path are
  * refused until the segment is indexed again or the catalog catches up. Both conditions are read from the segment itself,
  * so they survive merges, transfers and restarts. Thread-safe.
  */
@@ -90,7 +91,7 @@ final class TypeVerifier {
             List<String> names = state == null ? findUnknownNames(segment, catalog) : List.of();
             if (state == null) {
                 state = new State(
-                        PathDictionary.ofUntypedPaths(List.of(segment)).hasPrefix(""), null);
+                        PathDictionary.ofUntypedPaths(List.of(segment)).hasPrefix("") || PathDictionary.ofUndecidedObjects(List.of(segment)).hasPrefix(""), null);
                 if (names.isEmpty()) {
                     states.put(segment.getInfo(), state);
                 }
@@ -121,6 +122,9 @@ final class TypeVerifier {
                                         && field.equals(catalog.getMapping().getField(field.name()))
                                         && paths.hasPrefix(field.name() + ".")))
                 : !paths.hasPrefix("");
+        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(catalog);
+        settled = settled && !PathDictionary.ofUndecidedObjects(List.of(segment))
+                .anyPathMatches("", path -> !fields.isPastLimit(path) || fields.excludesContainer(path));
         if (settled) {
             states.put(segment.getInfo(), new State(true, new WeakReference<>(catalog)));
         }

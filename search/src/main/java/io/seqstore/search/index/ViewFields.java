@@ -176,13 +176,14 @@ public record ViewFields(
     /** Multi-fields take the values of {@code path} from its ancestors, and a template's copy_to from any path. */
     private void requireSettled(String name, String path, boolean hasUndecidedDescendant, boolean isUnknown) {
         PathDictionary paths = PathDictionary.ofUntypedPaths(unsettledSegments);
+        PathDictionary objects = PathDictionary.ofUndecidedObjects(unsettledSegments);
         if (hasUndecidedDescendant
-                || isUnknown
+                || isUnknown || streamPathAndAncestors(path).anyMatch(objects::hasPath)
                 || catalog.getMapping().getFields().stream()
                         .anyMatch(field -> field.getCopyTargets().stream()
                                         .anyMatch(target -> (path + ".").startsWith(target + "."))
-                                && (paths.hasPath(field.name()) || paths.hasPrefix(field.name() + ".")))
-                || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to") && paths.hasPrefix(""))
+                                && (paths.hasPath(field.name()) || paths.hasPrefix(field.name() + ".") || streamPathAndAncestors(field.name()).anyMatch(objects::hasPath)))
+                || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to") && (paths.hasPrefix("") || objects.hasPrefix("")))
                 || streamPathAndAncestors(path)
                         .anyMatch(ancestor -> !catalog.isPastLimit(ancestor) && paths.hasPath(ancestor))) {
             throw createUndecidedError(name);
@@ -194,8 +195,7 @@ public record ViewFields(
     }
 
     private boolean hasUndecidedPath(String prefix) {
-        return PathDictionary.ofUntypedPaths(unsettledSegments)
-                .anyPathMatches(prefix, path -> !catalog.isPastLimit(path));
+        return PathDictionary.ofUndecidedObjects(unsettledSegments).hasPrefix(prefix) || PathDictionary.ofUntypedPaths(unsettledSegments).anyPathMatches(prefix, path -> !catalog.isPastLimit(path));
     }
 
     private static StoreException createUndecidedError(String name) {

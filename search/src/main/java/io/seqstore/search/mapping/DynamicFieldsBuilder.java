@@ -56,6 +56,12 @@ public final class DynamicFieldsBuilder {
         return catalog.isLimitReached(pathCount, pathBytes);
     }
 
+    /** Returns whether {@code path} can never become a container, which would change how the values below it are indexed. */
+    public boolean excludesContainer(String path) {
+        Mapping mapping = catalog.getMapping();
+        return hasPathWithPrefix(path + ".") || (mapping.getField(path) == null && mapping.isDefined(path));
+    }
+
     public boolean hasDefinition(String path) {
         return changedVariants.containsKey(path) || catalog.hasDefinition(path);
     }
@@ -125,9 +131,7 @@ public final class DynamicFieldsBuilder {
                 return false;
             }
             if (field.isContainer()) {
-                // It would change how the values below it are indexed.
-                if (hasPathWithPrefix(field.name() + ".")
-                        || (explicitField == null && catalog.getMapping().isDefined(field.name()))) {
+                if (excludesContainer(field.name())) {
                     return false;
                 }
                 containers.add(field);

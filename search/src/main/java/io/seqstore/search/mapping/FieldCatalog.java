@@ -26,13 +26,15 @@ public final class FieldCatalog {
     /** One document can have every path, and building its segment takes about 5 KB for each one that has a type. */
     private static final long MAX_PATH_COUNT = Runtime.getRuntime().maxMemory() / (16 << 10);
 
-    private final Mapping mapping;
+    private final Mapping explicitMapping;
+private final Mapping mapping;
     private final DynamicFields dynamicFields;
     private final int fieldLimit;
 
     /** @param fieldLimit the number of dynamic paths at which no further one gets a type */
     public FieldCatalog(Mapping explicitMapping, DynamicFields dynamicFields, int fieldLimit) {
-        mapping = explicitMapping.withContainers(dynamicFields.getContainers());
+        this.explicitMapping = explicitMapping;
+mapping = explicitMapping.withContainers(dynamicFields.getContainers());
         this.dynamicFields = dynamicFields;
         this.fieldLimit = fieldLimit;
     }
@@ -69,9 +71,9 @@ public final class FieldCatalog {
     /** Returns the JSON of {@code _mapping}. It omits a field that was decided after its object stopped being dynamic. */
     public ObjectNode toMappingJson() {
         return mapping.toJson(Mapping.omitScalarsAtObjects(dynamicFields.listVariants()).stream()
-                .filter(field -> mapping.isDefined(field.name())
+                .filter(field -> explicitMapping.isDefined(field.name())
                         || !EnumSet.of(ObjectMode.STATIC, ObjectMode.STRICT)
-                                .contains(mapping.getObjectMode(field.name())))
+                                .contains(explicitMapping.getObjectMode(field.name())))
                 .toList());
     }
 

@@ -25,6 +25,9 @@ public final class KeyedFields {
     /** Every untyped value as text without a prefix, for queries on all fields. */
     public static final FieldMapping UNTYPED_TEXT = FieldCatalog.createField(UNTYPED_NAME, "text");
 
+    /** The paths of the objects that a dynamic template would define, but for the field limit or a missing quorum. */
+    public static final FieldMapping UNDECIDED_OBJECTS = UNTYPED_PATHS.asVariantOf(UNTYPED_TEXT);
+
     /** The values of all kinds other than text. */
     public static final FieldMapping VALUES = FieldCatalog.createField(VALUES_NAME, "keyword");
 

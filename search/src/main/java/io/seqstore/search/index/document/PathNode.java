@@ -51,9 +51,9 @@ final class PathNode {
 
     boolean hiddenByNesting;
 
-    /** The field of a key whose object a template would make flattened, were it not past the field limit. */
+    /** The outermost container above this path that a dynamic template defines, and that is neither decided nor excluded. */
     @Nullable
-    FieldMapping untypedKey;
+    FieldMapping undecidedContainer;
 
     /** For the type of the path, if it has one. */
     @Nullable

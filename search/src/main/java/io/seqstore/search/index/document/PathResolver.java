@@ -76,6 +76,9 @@ final class PathResolver {
         if (node.containerCount != containerCount) {
             assignRole(node);
         }
+        if (node.undecidedContainer != null) {
+            values.recordUndecidedObject(node.undecidedContainer.name());
+        }
     }
 
     /** Lets a dynamic template or a later mapping define the object at {@code node}. Call it before each object. */
@@ -90,20 +93,16 @@ final class PathResolver {
     private void assignRole(PathNode node) {
         String path = node.path;
         // A dotted name stands for objects too.
-        FieldMapping refusedContainer = null;
+        FieldMapping undecided = null;
         int depth = 0;
         for (int dot = path.indexOf('.'); dot > 0 && depth++ < Mapping.MAX_DEPTH; dot = path.indexOf('.', dot + 1)) {
             FieldMapping container = addContainer(path.substring(0, dot));
-            refusedContainer = refusedContainer == null ? container : refusedContainer;
+            undecided = undecided == null ? container : undecided;
         }
+        node.undecidedContainer = undecided;
         Role role = selectRole(path);
-        node.untypedKey = null;
-        if (refusedContainer != null && role == Role.DYNAMIC && types.isPastLimit(path)) {
-            if (refusedContainer.isFlattened()) {
-                node.untypedKey = FieldCatalog.createKeyField(refusedContainer, path);
-            } else if (isExcluded(Mapping.EMPTY.withContainers(List.of(refusedContainer)), path)) {
-                role = Role.SKIPPED;
-            }
+        if (undecided != null && role == Role.DYNAMIC && isExcluded(Mapping.EMPTY.withContainers(List.of(undecided)), path)) {
+            role = Role.SKIPPED;
         }
         node.role = (role == Role.DYNAMIC || role == Role.FLATTENED_KEY) && node.hasBlankName ? Role.IGNORED : role;
         node.containerCount = containerCount;
@@ -149,7 +148,7 @@ final class PathResolver {
                 || mapping.isHiddenByNesting(path);
     }
 
-    /** Returns the container of a dynamic template if the field limit refuses it. */
+    /** Returns the container of a dynamic template if it stays undecided. */
     private @Nullable FieldMapping addContainer(String path) {
         FieldMapping flattened = types.findFlattenedField(path);
         FieldMapping container =
@@ -159,13 +158,17 @@ final class PathResolver {
                 && types.findType(path) == null
                 && !types.proposeField(container);
         applyContainers();
-        return isRefused && types.isPastLimit(path) ? container : null;
+        return isRefused && !types.excludesContainer(path) && types.selectUntyped(path) ? container : null;
     }
 
     private void applyContainers() {
         List<FieldMapping> containers = types.getContainers();
         if (containerCount < containers.size()) {
-            mapping = mapping.withContainers(containers.subList(containerCount, containers.size()));
+            // One that was decided after its object stopped being dynamic was unknown to copies that indexed earlier.
+            Mapping base = mapping;
+            mapping = base.withContainers(containers.subList(containerCount, containers.size()).stream()
+                    .filter(container -> base.getObjectMode(container.name()) == ObjectMode.DYNAMIC )
+                    .toList());
             containerCount = containers.size();
         }
     }

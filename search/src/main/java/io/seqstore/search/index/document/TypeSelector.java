@@ -55,8 +55,8 @@ public final class TypeSelector {
         return fields.getCatalog().getMapping().getField(path) != null;
     }
 
-    boolean isPastLimit(String path) {
-        return fields.isPastLimit(path);
+    boolean excludesContainer(String path) {
+        return fields.excludesContainer(path);
     }
 
     /** Returns the flattened field that the latest mapping has at {@code path}. */

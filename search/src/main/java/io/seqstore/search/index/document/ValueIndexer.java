@@ -1,4 +1,5 @@
 package io.seqstore.search.index.document;
+import io.seqstore.search.mapping.Mapping;
 
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.index.document.PathNode.Role;
@@ -30,6 +31,8 @@ final class ValueIndexer {
     private final ValueEncoder flattenedPaths;
     private final ValueEncoder untypedPaths;
     private final ValueEncoder untypedText;
+private final ValueEncoder undecidedObjects;
+private @Nullable String lastUndecidedObject;
 
     private @Nullable PathNode lastKeyedNode;
     private int ignoredReportCount;
@@ -44,10 +47,12 @@ final class ValueIndexer {
         flattenedPaths = new ValueEncoder(KeyedFields.FLATTENED_PATHS, sink);
         untypedPaths = new ValueEncoder(KeyedFields.UNTYPED_PATHS, sink);
         untypedText = new ValueEncoder(KeyedFields.UNTYPED_TEXT, sink);
+undecidedObjects = new ValueEncoder(KeyedFields.UNDECIDED_OBJECTS, sink);
     }
 
     void startDocument(int sourceBytes) {
         lastKeyedNode = null;
+lastUndecidedObject = null;
         ignoredReportCount = 0;
         remainingValueBytes = VALUE_BYTES_PER_SOURCE_BYTE * sourceBytes + EXTRA_VALUE_BYTES;
     }
@@ -75,6 +80,14 @@ final class ValueIndexer {
         } else if (node.role == Role.FLATTENED_KEY
                 && (value.type != ScalarType.NULL || encoder.field.getNullValue() != null)) {
             recordPath(node, flattenedPaths);
+        }
+    }
+
+    /** Has the document indexed again once the object is decided or excluded. */
+    void recordUndecidedObject(String path) {
+        if (!path.equals(lastUndecidedObject)) {
+            lastUndecidedObject = path;
+            encodeWithinLimit(undecidedObjects, JsonScalar.ofString(path));
         }
     }
 
@@ -113,7 +126,7 @@ final class ValueIndexer {
         FieldMapping field = types.findType(node.path);
         if (field == null) {
             ValueType valueType = detectType(node, value);
-            FieldMapping proposed = valueType == null ? null : rules.createField(node.path, valueType);
+            FieldMapping proposed = valueType == null ? null : createField(node, valueType);
             field = proposed != null && types.proposeField(proposed) ? proposed : null;
         }
         if (field != null) {
@@ -152,6 +165,9 @@ final class ValueIndexer {
         Fallback fallback = node.fallbacks.computeIfAbsent(valueType, _ -> createFallback(node, valueType));
         if (fallback.untyped && !node.hiddenByNesting) {
             recordPath(node, untypedPaths);
+            if (fallback.encoder != null && fallback.encoder.field.isContainer()) {
+                recordUndecidedObject(node.path);
+            }
         }
         if (fallback.encoder == null || !encodeWithMultiFields(fallback.encoder, value)) {
             return false;
@@ -165,8 +181,17 @@ final class ValueIndexer {
         return true;
     }
 
+    private FieldMapping createField(PathNode node, ValueType valueType) {
+        if (node.undecidedContainer != null && node.undecidedContainer.isFlattened()) {
+            return FieldCatalog.createKeyField(node.undecidedContainer, node.path);
+        }
+        FieldMapping field = rules.createField(node.path, valueType);
+        return field.isContainer() && node.encoder == null && types.excludesContainer(node.path)
+ ? Mapping.EMPTY.getDynamicRules().createField(node.path, valueType) : field;
+    }
+
     private Fallback createFallback(PathNode node, ValueType valueType) {
-        FieldMapping field = node.untypedKey != null ? node.untypedKey : rules.createField(node.path, valueType);
+        FieldMapping field = createField(node, valueType);
         FieldMapping widened = rules.widenField(field, valueType);
         FieldMapping variant = types.findVariant(node.path, widened.kind());
         if (variant != null

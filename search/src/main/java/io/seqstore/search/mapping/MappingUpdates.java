@@ -1,9 +1,6 @@
-package io.seqstore.node.catalog;
+package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.Mapping;
-import io.seqstore.search.mapping.ObjectMode;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,11 +1,8 @@
-package io.seqstore.node.catalog;
+package io.seqstore.search.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Json;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.Mapping;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

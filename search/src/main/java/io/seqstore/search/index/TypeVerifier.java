@@ -1,11 +1,12 @@
 package io.seqstore.search.index;
-import io.seqstore.search.mapping.DynamicFieldsBuilder;
 
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.DynamicFields;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.Mapping;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -91,7 +92,10 @@ final class TypeVerifier {
             List<String> names = state == null ? findUnknownNames(segment, catalog) : List.of();
             if (state == null) {
                 state = new State(
-                        PathDictionary.ofUntypedPaths(List.of(segment)).hasPrefix("") || PathDictionary.ofUndecidedObjects(List.of(segment)).hasPrefix(""), null);
+                        PathDictionary.ofUntypedPaths(List.of(segment)).hasPrefix("")
+                                || PathDictionary.ofUndecidedObjects(List.of(segment))
+                                        .hasPrefix(""),
+                        null);
                 if (names.isEmpty()) {
                     states.put(segment.getInfo(), state);
                 }
@@ -123,8 +127,12 @@ final class TypeVerifier {
                                         && paths.hasPrefix(field.name() + ".")))
                 : !paths.hasPrefix("");
         DynamicFieldsBuilder fields = new DynamicFieldsBuilder(catalog);
-        settled = settled && !PathDictionary.ofUndecidedObjects(List.of(segment))
-                .anyPathMatches("", path -> !fields.isPastLimit(path) || fields.excludesContainer(path));
+        settled = settled
+                && catalog.listUnchangedContainers().stream()
+                        .noneMatch(container -> paths.anyPathMatches(
+                                container.name() + ".", Mapping.EMPTY.withContainers(List.of(container))::excludesPath))
+                && !PathDictionary.ofUndecidedObjects(List.of(segment))
+                        .anyPathMatches("", path -> !fields.isPastLimit(path) || fields.excludesContainer(path));
         if (settled) {
             states.put(segment.getInfo(), new State(true, new WeakReference<>(catalog)));
         }

@@ -178,12 +178,18 @@ public record ViewFields(
         PathDictionary paths = PathDictionary.ofUntypedPaths(unsettledSegments);
         PathDictionary objects = PathDictionary.ofUndecidedObjects(unsettledSegments);
         if (hasUndecidedDescendant
-                || isUnknown || streamPathAndAncestors(path).anyMatch(objects::hasPath)
-                || catalog.getMapping().getFields().stream()
+                || isUnknown
+                || streamPathAndAncestors(path).anyMatch(objects::hasPath)
+                || Stream.concat(
+                                catalog.getMapping().getFields().stream(),
+                                catalog.getDynamicFields().listVariants().stream())
                         .anyMatch(field -> field.getCopyTargets().stream()
                                         .anyMatch(target -> (path + ".").startsWith(target + "."))
-                                && (paths.hasPath(field.name()) || paths.hasPrefix(field.name() + ".") || streamPathAndAncestors(field.name()).anyMatch(objects::hasPath)))
-                || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to") && (paths.hasPrefix("") || objects.hasPrefix("")))
+                                && (paths.hasPath(field.name())
+                                        || paths.hasPrefix(field.name() + ".")
+                                        || streamPathAndAncestors(field.name()).anyMatch(objects::hasPath)))
+                || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to")
+                        && (paths.hasPrefix("") || objects.hasPrefix("")))
                 || streamPathAndAncestors(path)
                         .anyMatch(ancestor -> !catalog.isPastLimit(ancestor) && paths.hasPath(ancestor))) {
             throw createUndecidedError(name);
@@ -195,7 +201,9 @@ public record ViewFields(
     }
 
     private boolean hasUndecidedPath(String prefix) {
-        return PathDictionary.ofUndecidedObjects(unsettledSegments).hasPrefix(prefix) || PathDictionary.ofUntypedPaths(unsettledSegments).anyPathMatches(prefix, path -> !catalog.isPastLimit(path));
+        return PathDictionary.ofUndecidedObjects(unsettledSegments).hasPrefix(prefix)
+                || PathDictionary.ofUntypedPaths(unsettledSegments)
+                        .anyPathMatches(prefix, path -> !catalog.isPastLimit(path));
     }
 
     private static StoreException createUndecidedError(String name) {

@@ -27,14 +27,14 @@ public final class FieldCatalog {
     private static final long MAX_PATH_COUNT = Runtime.getRuntime().maxMemory() / (16 << 10);
 
     private final Mapping explicitMapping;
-private final Mapping mapping;
+    private final Mapping mapping;
     private final DynamicFields dynamicFields;
     private final int fieldLimit;
 
     /** @param fieldLimit the number of dynamic paths at which no further one gets a type */
     public FieldCatalog(Mapping explicitMapping, DynamicFields dynamicFields, int fieldLimit) {
         this.explicitMapping = explicitMapping;
-mapping = explicitMapping.withContainers(dynamicFields.getContainers());
+        mapping = explicitMapping.withContainers(dynamicFields.getContainers());
         this.dynamicFields = dynamicFields;
         this.fieldLimit = fieldLimit;
     }
@@ -75,6 +75,14 @@ mapping = explicitMapping.withContainers(dynamicFields.getContainers());
                         || !EnumSet.of(ObjectMode.STATIC, ObjectMode.STRICT)
                                 .contains(explicitMapping.getObjectMode(field.name())))
                 .toList());
+    }
+
+    /** Returns the dynamic containers whose definition applies to every operation, because no update can have changed it. */
+    public List<FieldMapping> listUnchangedContainers() {
+        return dynamicFields.getContainers().stream()
+                .filter(container -> !explicitMapping.isDefined(container.name())
+                        || mapping.getObjectMode(container.name()) == ObjectMode.DISABLED)
+                .toList();
     }
 
     /** Returns whether {@code path} has no type and can get none. */

@@ -232,6 +232,14 @@ public final class Mapping {
         return !nestedInclusions.getOrDefault(getNestedPath(path), true);
     }
 
+    /** Returns whether no query finds the values at {@code path}. */
+    public boolean excludesPath(String path) {
+        ObjectMode mode = getObjectMode(path);
+        return mode == ObjectMode.DISABLED
+                || ((mode == ObjectMode.STATIC || mode == ObjectMode.STRICT) && !isDefined(path))
+                || isHiddenByNesting(path);
+    }
+
     /** Returns the mode of the object at {@code path}, or else of its nearest mapped ancestor. The root is "". */
     public ObjectMode getObjectMode(String path) {
         return objectModes.getOrDefault(findAncestor(path, objectModes), rootMode);

@@ -1,9 +1,7 @@
 package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
@@ -67,20 +65,6 @@ class MappingChangeTest extends LocalSearchTestBase {
         shard.index("text", "{\"labels\":\"none\"}");
         try (SearchView view = shard.acquireView()) {
             assertThat(view.getFields().unsettledSegments()).isEmpty();
-        }
-    }
-
-    @Test
-    void answersFromAViewThatWasOpenedAfterTheLimitWasRaised() throws IOException {
-        TestIndex shard = createShard("", "{'code':7}");
-        shard.getHistory().setFieldLimit(0);
-        shard.acquireView().close();
-        shard.getHistory().setFieldLimit(10);
-        try (SearchView view = shard.acquireView()) {
-            assertThrows(
-                    AssertionError.class,
-                    () -> assertThatCode(() -> view.getField("code")).doesNotThrowAnyException(),
-                    "known bug indexing-7 no longer shows");
         }
     }
 

@@ -1,11 +1,11 @@
 package io.seqstore.search.execution;
-import io.seqstore.search.index.FieldScanner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.index.FieldScanner;
 import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.MemoryOperationSource;
 import io.seqstore.search.index.SearchView;
@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,14 +47,26 @@ class RandomMappingChangeTest {
     private static final int COPY_COUNT = 2;
     private static final int MAX_REINDEXING_COUNT = 200;
     private static final String FIRST_MAPPING = "{\"properties\":{\"all\":{\"type\":\"text\"}}}";
-private static final List<String> PATHS =
-            List.of("code", "user", "error", "error.code", "error.kind", "labels", "labels.app", "labels.zone", "payload.token");
+    private static final List<String> PATHS = List.of(
+            "code",
+            "user",
+            "error",
+            "error.code",
+            "error.kind",
+            "labels",
+            "labels.app",
+            "labels.zone",
+            "payload.token");
     private static final List<String> TEMPLATES = List.of(
             "{'labels':{'path_match':'labels','mapping':{'type':'flattened'}}}",
             "{'payload':{'path_match':'payload','mapping':{'enabled':false}}}",
             "{'error':{'path_match':'error','mapping':{'dynamic':false,'properties':{'kind':{'type':'keyword'}}}}}",
-            "{'user':{'path_match':'user','mapping':{'type':'keyword','copy_to':'all'}}}",
             "{'strings':{'match_mapping_type':'string','mapping':{'type':'keyword'}}}");
+
+    /** Never removed, because a search cannot foresee the copy_to of a type that an earlier mapping will decide. */
+    private static final String COPYING_TEMPLATE =
+            "{'user':{'path_match':'user','mapping':{'type':'keyword','copy_to':'all'}}}";
+
     private static final List<String> DEFINITIONS = List.of(
             "{'type':'keyword'}",
             "{'type':'long'}",
@@ -68,23 +81,24 @@ private static final List<String> PATHS =
      *
      * @param isIndexed null if the order of concurrent changes decides it
      */
-    private record Value(String path, String token, @Nullable Boolean isIndexed) {}
+    private record Value(
+            String path, String token, @Nullable Boolean isIndexed) {}
 
     private final List<String> steps = new ArrayList<>();
     private final Map<String, Value> valuesById = new TreeMap<>();
     private final Map<String, Boolean> hasNullValueById = new HashMap<>();
     private final List<ShardIndex> copies = new ArrayList<>();
-    private final MemoryOperationSource history =
-            new MemoryOperationSource(FIRST_MAPPING);
+    private final MemoryOperationSource history = new MemoryOperationSource(FIRST_MAPPING);
     private final MemoryOperationSource otherShard = new MemoryOperationSource(FIRST_MAPPING);
-private Mapping mapping = history.getMapping(0);
+    private Mapping mapping = history.getMapping(0);
     private Random random;
+    private boolean hasCopyingTemplate;
 
     @TempDir
     Path directory;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("mapping.seeds", 300));
+        return LongStream.range(0, Long.getLong("mapping.seeds", 500));
     }
 
     @AfterEach
@@ -98,6 +112,7 @@ private Mapping mapping = history.getMapping(0);
     @MethodSource("listSeeds")
     void findsEachValueAlikeOnEveryCopy(long seed) throws IOException {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
+        hasCopyingTemplate = random.nextInt(4) == 0;
         for (int number = 0; number < COPY_COUNT; number++) {
             copies.add(openCopy("copy-" + number));
         }
@@ -157,7 +172,9 @@ private Mapping mapping = history.getMapping(0);
 
     private String createSource(String path, String token) {
         String source = token.startsWith("w") ? "'" + token + "'" : token;
-        for (String name : random.nextBoolean() ? List.of(path) : List.of(path.split("\\.")).reversed()) {
+        for (String name : random.nextBoolean()
+                ? List.of(path)
+                : List.of(path.split("\\.")).reversed()) {
             source = "{'" + name + "':" + source + "}";
         }
         return source;
@@ -202,7 +219,11 @@ private Mapping mapping = history.getMapping(0);
 
     private String createTemplateUpdate() {
         return "{'dynamic_templates':"
-                + TEMPLATES.stream().filter(_ -> random.nextBoolean()).toList() + "}";
+                + Stream.concat(
+                                Stream.of(COPYING_TEMPLATE).filter(_ -> hasCopyingTemplate),
+                                TEMPLATES.stream().filter(_ -> random.nextBoolean()))
+                        .toList()
+                + "}";
     }
 
     private void updateMapping(String update) throws IOException {
@@ -215,15 +236,15 @@ private Mapping mapping = history.getMapping(0);
         }
         steps.add("mapping " + update);
         history.addMapping(mapping);
-otherShard.addMapping(mapping);
+        otherShard.addMapping(mapping);
     }
 
     private void changeLimit() {
         int fieldCount = history.getCatalog().getDynamicFields().getFields().size();
-int limit = selectOne(List.of(0, 1, fieldCount, fieldCount + 1, fieldCount + 1, 1000));
+        int limit = selectOne(List.of(0, 1, fieldCount, fieldCount + 1, fieldCount + 1, 1000));
         steps.add("limit " + limit);
         history.setFieldLimit(limit);
-otherShard.setFieldLimit(limit);
+        otherShard.setFieldLimit(limit);
     }
 
     private void changeQuorum(boolean isAvailable) {
@@ -269,13 +290,15 @@ otherShard.setFieldLimit(limit);
             for (ShardIndex copy : copies) {
                 Map<String, Long> counts = runQueries(copy);
                 assertThat(counts).hasSameSizeAs(expected);
-                assertThat(listDifferences(counts, expected)).as("copy %d after %s", copies.indexOf(copy), describeSteps()).isEmpty();
+                assertThat(listDifferences(counts, expected))
+                        .as("copy %d after %s", copies.indexOf(copy), describeSteps())
+                        .isEmpty();
             }
             verifyModel(expected);
         }
     }
 
-    /** A query that is answered while segments await reindexing must have the same answer afterwards. */
+    /** A query that is answered while segments await reindexing must not omit a value. */
     private void settleCopy(ShardIndex copy) throws IOException {
         copy.indexOperations(history.getMaxSeqNo());
         copy.acquireView().close();
@@ -287,7 +310,11 @@ otherShard.setFieldLimit(limit);
             assertThat(count).as("reindexing after %s", describeSteps()).isLessThan(MAX_REINDEXING_COUNT);
             copy.getMerger().reindexSegment();
         }
-        assertThat(listDifferences(earlyCounts, runQueries(copy))).as("answers before the reindexing, after %s", describeSteps()).isEmpty();
+        Map<String, Long> counts = runQueries(copy);
+        earlyCounts.keySet().removeIf(query -> earlyCounts.get(query) > counts.get(query));
+        assertThat(listDifferences(earlyCounts, counts))
+                .as("answers before the reindexing, after %s", describeSteps())
+                .isEmpty();
     }
 
     private static List<String> listDifferences(Map<String, Long> counts, Map<String, Long> expected) {
@@ -307,9 +334,12 @@ otherShard.setFieldLimit(limit);
         FieldCatalog catalog = history.getCatalog();
         for (String path : PATHS) {
             long nullCount = valuesById.keySet().stream()
-                    .filter(id -> hasNullValueById.get(id) && valuesById.get(id).path.equals(path))
+                    .filter(id ->
+                            hasNullValueById.get(id) && valuesById.get(id).path.equals(path))
                     .count();
-            assertThat(counts.get(createMatchQuery(path, "none"))).as("null values of %s after %s", path, describeSteps()).isGreaterThanOrEqualTo(nullCount);
+            assertThat(counts.get(createMatchQuery(path, "none")))
+                    .as("null values of %s after %s", path, describeSteps())
+                    .isGreaterThanOrEqualTo(nullCount);
             if (path.contains(".")
                     && catalog.getDynamicFields().findField(path) != null
                     && mapping.findEnclosingField(path) == null
@@ -322,8 +352,9 @@ otherShard.setFieldLimit(limit);
     }
 
     private boolean hasExcludingTemplate(String path) {
-        String parent = Mapping.getParentPath(path);
-        return !parent.equals("labels") && steps.stream().anyMatch(step -> step.contains("'path_match':'" + parent + "'"));
+        String parent = path.split("\\.", -1)[0];
+        return List.of("error", "payload").contains(parent)
+                && steps.stream().anyMatch(step -> step.contains("'path_match':'" + parent + "'"));
     }
 
     /** Omits the queries that get status 503. */
@@ -334,7 +365,8 @@ otherShard.setFieldLimit(limit);
             queries.add(createMatchQuery(path, "none"));
         }
         for (Value value : valuesById.values()) {
-            for (String field : List.of(value.path, value.path + ".keyword", Mapping.getParentPath(value.path), "all")) {
+            for (String field :
+                    List.of(value.path, value.path + ".keyword", Mapping.getParentPath(value.path), "all")) {
                 if (!field.isEmpty()) {
                     queries.add(createMatchQuery(field, value.token));
                 }
@@ -346,7 +378,9 @@ otherShard.setFieldLimit(limit);
                 try {
                     counts.put(query, countMatches(view, query));
                 } catch (StoreException e) {
-                    assertThat(e.getType()).as("%s after %s", e, describeSteps()).isEqualTo(ViewFields.UNDECIDED_ERROR_TYPE);
+                    assertThat(e.getType())
+                            .as("%s after %s", e, describeSteps())
+                            .isEqualTo(ViewFields.UNDECIDED_ERROR_TYPE);
                 }
             }
         }

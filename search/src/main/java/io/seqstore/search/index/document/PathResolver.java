@@ -101,8 +101,11 @@ final class PathResolver {
         }
         node.undecidedContainer = undecided;
         Role role = selectRole(path);
-        if (undecided != null && role == Role.DYNAMIC && isExcluded(Mapping.EMPTY.withContainers(List.of(undecided)), path)) {
-            role = Role.SKIPPED;
+        if (undecided != null && role == Role.DYNAMIC) {
+            Mapping assumed = Mapping.EMPTY.withContainers(List.of(undecided));
+            if (assumed.excludesPath(path)) {
+                role = assumed.getObjectMode(path) == ObjectMode.STRICT ? Role.IGNORED : Role.SKIPPED;
+            }
         }
         node.role = (role == Role.DYNAMIC || role == Role.FLATTENED_KEY) && node.hasBlankName ? Role.IGNORED : role;
         node.containerCount = containerCount;
@@ -141,13 +144,6 @@ final class PathResolver {
         return ignored ? Role.IGNORED : mode == ObjectMode.FLATTENED ? Role.FLATTENED_KEY : Role.DYNAMIC;
     }
 
-    private static boolean isExcluded(Mapping mapping, String path) {
-        ObjectMode mode = mapping.getObjectMode(path);
-        return mode == ObjectMode.DISABLED
-                || (mode == ObjectMode.STATIC && !mapping.isDefined(path))
-                || mapping.isHiddenByNesting(path);
-    }
-
     /** Returns the container of a dynamic template if it stays undecided. */
     private @Nullable FieldMapping addContainer(String path) {
         FieldMapping flattened = types.findFlattenedField(path);
@@ -167,7 +163,7 @@ final class PathResolver {
             // One that was decided after its object stopped being dynamic was unknown to copies that indexed earlier.
             Mapping base = mapping;
             mapping = base.withContainers(containers.subList(containerCount, containers.size()).stream()
-                    .filter(container -> base.getObjectMode(container.name()) == ObjectMode.DYNAMIC )
+                    .filter(container -> base.getObjectMode(container.name()) == ObjectMode.DYNAMIC)
                     .toList());
             containerCount = containers.size();
         }

@@ -1,5 +1,4 @@
 package io.seqstore.search.index.document;
-import io.seqstore.search.mapping.Mapping;
 
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.index.document.PathNode.Role;
@@ -9,6 +8,7 @@ import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.Mapping;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +31,8 @@ final class ValueIndexer {
     private final ValueEncoder flattenedPaths;
     private final ValueEncoder untypedPaths;
     private final ValueEncoder untypedText;
-private final ValueEncoder undecidedObjects;
-private @Nullable String lastUndecidedObject;
+    private final ValueEncoder undecidedObjects;
+    private @Nullable String lastUndecidedObject;
 
     private @Nullable PathNode lastKeyedNode;
     private int ignoredReportCount;
@@ -47,12 +47,12 @@ private @Nullable String lastUndecidedObject;
         flattenedPaths = new ValueEncoder(KeyedFields.FLATTENED_PATHS, sink);
         untypedPaths = new ValueEncoder(KeyedFields.UNTYPED_PATHS, sink);
         untypedText = new ValueEncoder(KeyedFields.UNTYPED_TEXT, sink);
-undecidedObjects = new ValueEncoder(KeyedFields.UNDECIDED_OBJECTS, sink);
+        undecidedObjects = new ValueEncoder(KeyedFields.UNDECIDED_OBJECTS, sink);
     }
 
     void startDocument(int sourceBytes) {
         lastKeyedNode = null;
-lastUndecidedObject = null;
+        lastUndecidedObject = null;
         ignoredReportCount = 0;
         remainingValueBytes = VALUE_BYTES_PER_SOURCE_BYTE * sourceBytes + EXTRA_VALUE_BYTES;
     }
@@ -187,7 +187,8 @@ lastUndecidedObject = null;
         }
         FieldMapping field = rules.createField(node.path, valueType);
         return field.isContainer() && node.encoder == null && types.excludesContainer(node.path)
- ? Mapping.EMPTY.getDynamicRules().createField(node.path, valueType) : field;
+                ? Mapping.EMPTY.getDynamicRules().createField(node.path, valueType)
+                : field;
     }
 
     private Fallback createFallback(PathNode node, ValueType valueType) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings, mappings and aliases in a create-index request or a template.
  *
+ * @param resetKeys the keys with a JSON null, which undo a setting, or a group of settings, of lower precedence
  * @param mappings in increasing order of precedence
  * @param aliases by name
  */
 public record IndexDefinition(
-        Map<String, String> settings, List<JsonNode> mappings, Map<String, AliasOptions> aliases) {
-    static final IndexDefinition EMPTY = new IndexDefinition(Map.of(), List.of(), Map.of());
+        Map<String, String> settings,
+        Set<String> resetKeys,
+        List<JsonNode> mappings,
+        Map<String, AliasOptions> aliases) {
+    static final IndexDefinition EMPTY = new IndexDefinition(Map.of(), Set.of(), List.of(), Map.of());
 
     /** Rollover, restore and alias moves keep their state in these settings. */
     private static final Set<String> INTERNAL_KEYS = Set.of(
@@ -52,13 +57,15 @@ public record IndexDefinition(
 
     public static IndexDefinition readFrom(JsonFields fields) {
         Map<String, String> settings = new TreeMap<>();
+        Set<String> resetKeys = new TreeSet<>();
         readSettings(getObject(fields, "settings"))
-                .forEach((key, value) -> value.ifPresent(text -> settings.put(key, text)));
+                .forEach((key, value) ->
+                        value.ifPresentOrElse(text -> settings.put(key, text), () -> resetKeys.add(key)));
         Map<String, AliasOptions> aliases = new TreeMap<>();
         getObject(fields, "aliases")
                 .forEachEntry((name, options) ->
                         aliases.put(name, AliasOptions.readFrom(new JsonFields("aliases", options))));
-        return new IndexDefinition(settings, List.of(getObject(fields, "mappings")), aliases);
+        return new IndexDefinition(settings, resetKeys, List.of(getObject(fields, "mappings")), aliases);
     }
 
     /** Flattens a client's settings to normalized keys. A JSON null, which resets a setting, gives an empty value. */
@@ -101,16 +108,26 @@ public record IndexDefinition(
     }
 
     boolean isEmpty() {
-        return settings.isEmpty() && aliases.isEmpty() && mappings.stream().allMatch(JsonNode::isEmpty);
+        return settings.isEmpty()
+                && resetKeys.isEmpty()
+                && aliases.isEmpty()
+                && mappings.stream().allMatch(JsonNode::isEmpty);
     }
 
+    private boolean resetsKey(String key) {
+        return resetKeys.stream().anyMatch(resetKey -> key.equals(resetKey) || key.startsWith(resetKey + "."));
+    }
+
+    /** Applies {@code overrides} and their resets. The result resets nothing, so merge in increasing order of precedence. */
     IndexDefinition withOverrides(IndexDefinition overrides) {
         Map<String, String> mergedSettings = new TreeMap<>(settings);
+        mergedSettings.keySet().removeIf(overrides::resetsKey);
         mergedSettings.putAll(overrides.settings);
         Map<String, AliasOptions> mergedAliases = new TreeMap<>(aliases);
         mergedAliases.putAll(overrides.aliases);
         return new IndexDefinition(
                 mergedSettings,
+                Set.of(),
                 Stream.concat(mappings.stream(), overrides.mappings.stream()).toList(),
                 mergedAliases);
     }
@@ -120,11 +137,19 @@ public record IndexDefinition(
     }
 
     IndexDefinition withSettings(Map<String, String> values) {
-        return withOverrides(new IndexDefinition(values, List.of(), Map.of()));
+        Map<String, String> mergedSettings = new TreeMap<>(settings);
+        mergedSettings.putAll(values);
+        return new IndexDefinition(mergedSettings, resetKeys, mappings, aliases);
+    }
+
+    /** Throws a status 400 error for a setting or reset that a client may not send. */
+    public void rejectUnsupportedSettings() {
+        UnsupportedSettings.rejectIndexSettings(settings);
+        resetKeys.forEach(key -> UnsupportedSettings.rejectReset(Set.of(), key));
     }
 
     void validate(ClusterMetadata metadata) {
-        UnsupportedSettings.rejectIndexSettings(settings);
+        rejectUnsupportedSettings();
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
         Mapping.compose(mappings);
     }

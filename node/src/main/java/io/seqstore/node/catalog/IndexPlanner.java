@@ -32,7 +32,10 @@ public final class IndexPlanner {
 
     /** Dynamic mapping would make a timestamp in epoch milliseconds a long, which no date query matches. */
     private static final IndexDefinition DATA_STREAM_DEFAULTS = new IndexDefinition(
-            Map.of(), List.of(Mapping.EMPTY.toJson(List.of(FieldCatalog.createField("@timestamp", "date")))), Map.of());
+            Map.of(),
+            Set.of(),
+            List.of(Mapping.EMPTY.toJson(List.of(FieldCatalog.createField("@timestamp", "date")))),
+            Map.of());
 
     private final ClusterMetadata metadata;
     private final IndexDefinition defaults;
@@ -76,7 +79,7 @@ public final class IndexPlanner {
         Templates.Match match = Templates.matchTemplates(metadata, name);
         IndexDefinition definition = switch (match.target()) {
             case INDEX -> match.definition().withOverrides(request);
-            case DATA_STREAM_BY_DEFAULT -> request;
+            case DATA_STREAM_BY_DEFAULT -> IndexDefinition.EMPTY.withOverrides(request);
             case DATA_STREAM ->
                 throw StoreException.ofIllegalArgument("cannot create index [" + name + "]: it matches template ["
                         + match.templateName() + "], which creates data streams only");
@@ -205,10 +208,14 @@ public final class IndexPlanner {
     /** Removes and returns the aliases of the index that the name list {@code aliasPatterns} selects. */
     public List<String> removeAliases(List<String> aliasPatterns, String indexName) {
         List<String> removedAliases = new ArrayList<>();
-        for (String alias : IndexGroup.ENTRIES.getValues(metadata).keySet()) {
+        for (Map.Entry<String, IndexGroup> entry :
+                IndexGroup.ENTRIES.getValues(metadata).entrySet()) {
+            String alias = entry.getKey();
             IndexGroup group = getGroup(alias);
             if (!group.isDataStream()
                     && Wildcards.isSelected(aliasPatterns, alias)
+                    // As in Elasticsearch, a removal selects only the aliases from before the transaction.
+                    && entry.getValue().findMember(indexName) != null
                     && group.findMember(indexName) != null) {
                 editedGroups.put(alias, group.withoutMember(indexName));
                 removedAliases.add(alias);

@@ -106,6 +106,7 @@ public final class Templates {
         fields.getChoice("allow_auto_create", "true");
         fields.ignoreKeys("template", "ignore_missing_component_templates", "version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
+        IndexDefinition.parse("template", body.get("template")).rejectUnsupportedSettings();
         composeTemplate(body, component -> COMPONENTS.findValue(metadata, component))
                 .validate(metadata);
         COMPOSABLE_HEADERS.getValues(metadata).forEach((otherName, other) -> {

@@ -6,6 +6,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Setting;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -61,11 +62,11 @@ public final class UnsupportedSettings {
     }
 
     /** Throws a status 400 error unless {@code key} is a setting, as opposed to an unknown key or a group of settings. */
-    public static void rejectReset(IndexSettings current, String key) {
-        if (!current.getValues().containsKey(key)
+    public static void rejectReset(Set<String> storedKeys, String key) {
+        if (!storedKeys.contains(key)
                 && (!IndexSettings.isKnownKey(key)
                         || UNKNOWN_LIFECYCLE_KEY.matcher(key).matches()
-                        || current.getValues().keySet().stream().anyMatch(stored -> stored.startsWith(key + ".")))) {
+                        || storedKeys.stream().anyMatch(stored -> stored.startsWith(key + ".")))) {
             throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
         }
     }

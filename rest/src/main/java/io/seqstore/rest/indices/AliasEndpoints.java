@@ -123,9 +123,7 @@ public record AliasEndpoints(Catalog catalog) {
                     .forEach(planner::deleteIndex);
             return true;
         }
-        List<IndexMetadata> indices = type.equals("add")
-                ? resolveWithoutAliases(planner.getMetadata(), request, expression)
-                : IndexParameters.createResolver(planner.getMetadata(), request).resolveIndices(expression);
+        List<IndexMetadata> indices = resolveActionIndices(planner.getMetadata(), request, expression, type);
         if (indices.isEmpty()) {
             throw StoreException.ofIndexNotFound(expression);
         }
@@ -155,9 +153,9 @@ public record AliasEndpoints(Catalog catalog) {
         return !removedAliases.isEmpty() || mustExist.equals("false");
     }
 
-    /** An alias would stand for its whole indices, without its filter. So a wildcard skips it, and naming it gets a 400. */
-    private static List<IndexMetadata> resolveWithoutAliases(
-            ClusterMetadata metadata, RestRequest request, String expression) {
+    /** An alias would stand for its whole indices, without its filter. So a wildcard skips it, and {@code add} refuses its name. */
+    private static List<IndexMetadata> resolveActionIndices(
+            ClusterMetadata metadata, RestRequest request, String expression, String type) {
         List<String> parts = Stream.of(expression.split(","))
                 .map(IndexNames::resolveDateMath)
                 .toList();
@@ -166,13 +164,13 @@ public record AliasEndpoints(Catalog catalog) {
             IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
             if (group == null) {
                 indexNames.add(name);
-            } else if (group.isDataStream()) {
+            } else if (group.isDataStream() || (parts.contains(name) && !type.equals("add"))) {
                 indexNames.addAll(group.listIndexNames());
             } else if (parts.contains(name)) {
                 throw StoreException.ofIllegalArgument("[" + name + "] is an alias; name its indices instead");
             }
         }
-        return indexNames.stream().map(metadata::getIndex).toList();
+        return indexNames.stream().distinct().map(metadata::getIndex).toList();
     }
 
     private static List<String> requireNames(JsonFields fields, String singularKey, String pluralKey) {

@@ -20,7 +20,6 @@ import io.seqstore.node.catalog.LifecycleStep;
 import io.seqstore.node.catalog.RolloverConditions;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.Templates;
-import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
@@ -180,7 +179,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 request.getBooleanParameter(IndexParameters.ACCEPT_DATA_LOSS, false),
                 IndexParameters.getTimeout(request));
         body.rejectUnreadKeys();
-        UnsupportedSettings.rejectIndexSettings(rollover.definition().settings());
+        rollover.definition().rejectUnsupportedSettings();
         RolloverService.Result result = rolloverService.rollOverIndex(rollover, request::isIndexAllowed);
         return RestResponse.ofJson(Json.MAPPER
                 .createObjectNode()

@@ -105,7 +105,7 @@ public final class IndexEndpoints {
     private RestResponse createIndex(RestRequest request) {
         String providedName = request.getRequiredParameter("index");
         IndexDefinition definition = IndexDefinition.parse("create index", MappingBodies.parseBody(request));
-        UnsupportedSettings.rejectIndexSettings(definition.settings());
+        definition.rejectUnsupportedSettings();
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
         // Date math can give another name each time that it is resolved.
@@ -241,7 +241,8 @@ public final class IndexEndpoints {
         UnsupportedSettings.rejectIndexSettings(values);
         // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
         boolean isConfirmed = changeIndices(request, (_, index) -> {
-            removedKeys.forEach(key -> UnsupportedSettings.rejectReset(index.settings(), key));
+            removedKeys.forEach(key ->
+                    UnsupportedSettings.rejectReset(index.settings().getValues().keySet(), key));
             IndexPlanner.authorizeSuccessors(
                     index.settings().getValues().getOrDefault(IndexPlanner.PROVIDED_NAME_KEY, index.name()),
                     values,

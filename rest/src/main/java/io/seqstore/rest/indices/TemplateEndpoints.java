@@ -111,9 +111,10 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
         ObjectNode copy = value.deepCopy();
         ObjectNode definition = copy.get("template") instanceof ObjectNode template ? template : copy;
         if (definition.has("settings")) {
-            Map<String, String> settings = IndexDefinition.readFrom(new JsonFields("template", definition))
-                    .settings();
-            definition.set("settings", IndexEndpoints.renderSettings(request, settings, List.of()));
+            IndexDefinition parsed = IndexDefinition.readFrom(new JsonFields("template", definition));
+            ObjectNode settings = IndexEndpoints.renderSettings(request, parsed.settings(), List.of());
+            parsed.resetKeys().forEach(settings::putNull);
+            definition.set("settings", settings);
         }
         return copy;
     }

@@ -133,4 +133,16 @@ class AliasApiIT extends SharedCluster {
                 "[absent]");
         first.checkStatus("GET /_alias/present", 200);
     }
+
+    @Test
+    void removesOnlyAliasesThatPrecedeTheRequestFromIndicesThatThePatternNames() {
+        first.sendRequest("PUT /moved-1 {'aliases':{'current':{}}}");
+        first.sendRequest("PUT /moved-2");
+        first.sendRequest("PUT /unmoved {'aliases':{'current':{},'moved-view':{}}}");
+
+        first.sendRequest(
+                "POST /_aliases {'actions':[{'add':{'index':'moved-2','alias':'current'}},{'remove':{'index':'moved-*','alias':'current'}}]}");
+
+        first.checkText("GET /_cat/aliases/current?h=index&s=index", "moved-2\nunmoved\n");
+    }
 }

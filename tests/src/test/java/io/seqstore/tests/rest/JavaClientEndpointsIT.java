@@ -10,6 +10,7 @@ import co.elastic.clients.json.jackson.JacksonJsonpMapper;
 import co.elastic.clients.transport.rest_client.RestClientTransport;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ class JavaClientEndpointsIT {
     private static TestCluster cluster;
     private static ElasticsearchClient client;
     private static Path repository;
+    private static JsonClient admin;
 
     @BeforeAll
     static void startNode(@TempDir Path directory) throws Exception {
@@ -43,8 +45,8 @@ class JavaClientEndpointsIT {
                 .create();
         cluster.startNodes("node-1");
         SecuredClients clients = new SecuredClients(cluster, securityDirectory);
-        RestClient restClient = RestClient.builder(
-                        HttpHost.create(clients.connectAdmin("node-1").getBaseUrl()))
+        admin = clients.connectAdmin("node-1");
+        RestClient restClient = RestClient.builder(HttpHost.create(admin.getBaseUrl()))
                 .setHttpClientConfigCallback(builder -> builder.setSSLContext(clients.getSslContext()))
                 .setDefaultHeaders(new Header[] {new BasicHeader("Authorization", clients.getAdminAuthorization())})
                 .build();
@@ -126,6 +128,10 @@ class JavaClientEndpointsIT {
                 () -> client.ilm().explainLifecycle(request -> request.index("app,stream")),
                 () -> client.indices()
                         .putTemplate(request -> request.name("legacy").indexPatterns("legacy")),
+                () -> admin.put(
+                                "/_template/reset",
+                                "{\"index_patterns\":[\"reset\"],\"settings\":{\"lifecycle.name\":null}}")
+                        .requireSuccess(),
                 () -> client.indices().getTemplate(),
                 () -> client.cluster()
                         .putComponentTemplate(

@@ -163,4 +163,34 @@ class LifecycleApiIT extends SharedCluster {
         first.checkError("PUT /reset/_settings {'merge.policy':null}", 400, "[index.merge.policy]");
         first.sendRequest("PUT /reset/_settings {'lifecycle.name':null,'refresh_interval':null,'blocks.write':null}");
     }
+
+    @Test
+    void appliesNullSettingsOverTemplates() {
+        String reset = "'settings':{'index.lifecycle.name':null}";
+        first.sendRequest("PUT /_component_template/expiring {'template':{'settings':{'lifecycle.name':'absent'}}}");
+        first.sendRequest("PUT /_component_template/unexpiring {'template':{%s}}".formatted(reset));
+        first.sendRequest("PUT /_index_template/null-a {'index_patterns':['null-a*'],'composed_of':['expiring']}");
+        first.sendRequest(
+                "PUT /_index_template/null-b {'index_patterns':['null-b*'],'composed_of':['expiring'],'template':{%s}}"
+                        .formatted(reset));
+        first.sendRequest(
+                "PUT /_index_template/null-c {'index_patterns':['null-c*'],'composed_of':['expiring','unexpiring']}");
+        first.sendRequest(
+                "PUT /_template/null-low {'index_patterns':['null-d*'],'settings':{'lifecycle.name':'absent'}}");
+        first.sendRequest("PUT /_template/null-high {'index_patterns':['null-d*'],'order':1,%s}".formatted(reset));
+
+        first.sendRequest("PUT /null-a-1 {'aliases':{'nulls':{}}}");
+        first.sendRequest("POST /nulls/_rollover {%s}".formatted(reset));
+        first.sendRequest("PUT /null-a {%s}".formatted(reset));
+        List.of("b", "c", "d").forEach(suffix -> first.sendRequest("PUT /null-" + suffix));
+
+        assertThat(first.sendRequest("GET /null-*/_ilm/explain?only_managed").findValuesAsText("index"))
+                .containsExactly("null-a-1");
+        assertThat(first.sendRequest("GET /_template/null-high").toString()).contains("\"index.lifecycle.name\":null");
+        first.checkError("PUT /null-a-2 {'settings':{'lifecycle.policy':null}}", 400, "[index.lifecycle.policy]");
+        first.checkError(
+                "PUT /_index_template/null-e {'index_patterns':['null-e'],'template':{'settings':{'lifecycle':null}}}",
+                400,
+                "[index.lifecycle]");
+    }
 }

@@ -6,4 +6,4 @@
 
 **Fix.** A request that changes nothing skips the check of the majority.
 
-**Test.** None; the cause was confirmed by reading.
+**Test.** `ControllerClusterTest.repeatedVoterRemovalIsNotRefused`.

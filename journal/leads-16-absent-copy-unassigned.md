@@ -8,6 +8,9 @@
 
 **Cost.** History is kept, and no copy moves for balance, until then or until the node is removed.
 
-**Open.** A clock that is ahead by the whole period, or a cluster that is off for that long, still ends it.
+**Clocks.** A clock that was ahead by the whole period, or a cluster that was off for that long, still ended it. While a timeout runs, the
+leader now commits an entry every 3 minutes, and a gap between entries counts for at most 6. A node that opens a copy bounds its own clock by
+the controller's time of its registration. Restarting every absence at each election was rejected, because retention would be unbounded.
 
-**Test.** `ControllerStateMachineTest.absentCopyKeepsItsAssignmentForTheRetentionPeriod`.
+**Test.** `ControllerStateMachineTest.absentCopyKeepsItsAssignmentForTheRetentionPeriod` and `jumpOfTheClockDoesNotShortenTheRetentionPeriod`,
+`RetentionScenarioTest.clockThatIsAheadWhenACopyOpensDoesNotEndTheWindow`.

@@ -6,6 +6,8 @@
 
 **Fix.** It uses the default, which is in memory.
 
-**Open.** The records name no boot, so a `path.runtime` that is set to a disk has the same fault.
+**Elsewhere.** A `path.runtime` that is set to a disk kept stale records across a power loss. The directory now names its boot, and a start
+deletes the records of another. They keep their names and format, which 0.2.0 reads after a rollback. An image that includes `path.runtime`,
+restored without a reboot, is a machine restored with its memory (known-3).
 
-**Test.** No test of its own yet.
+**Test.** `ClusterCommandIT.keepsNoRuntimeRecordInItsDirectoryAndStopsAfterARename`, `RuntimeFileTest`.

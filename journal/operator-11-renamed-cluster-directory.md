@@ -6,4 +6,4 @@
 
 **Fix.** It comes from the recorded `log_file`.
 
-**Test.** No test of its own yet.
+**Test.** `ClusterCommandIT.keepsNoRuntimeRecordInItsDirectoryAndStopsAfterARename`.

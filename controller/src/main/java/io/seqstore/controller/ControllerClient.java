@@ -6,6 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
@@ -83,6 +84,7 @@ public final class ControllerClient implements AutoCloseable {
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
     private volatile BooleanSupplier floodStage = () -> false;
+    private volatile BooleanSupplier diskFailed = () -> false;
     private volatile BooleanSupplier shardThreadStalled = () -> false;
     private volatile boolean withholdingHeartbeats;
     private volatile long incarnation;
@@ -201,6 +203,11 @@ public final class ControllerClient implements AutoCloseable {
         floodStage = atFloodStage;
     }
 
+    /** Supplies whether this node's disk has failed, for allocation. It must not block. */
+    public void setDiskFailed(BooleanSupplier failed) {
+        diskFailed = failed;
+    }
+
     /** Supplies whether a shard thread is stalled. The node then sends no heartbeat, so that its primaries are replaced. */
     public void setShardThreadStalled(BooleanSupplier stalled) {
         shardThreadStalled = stalled;
@@ -245,9 +252,7 @@ public final class ControllerClient implements AutoCloseable {
     /** A leader of release 0.2.0 ignores {@code conditions}. */
     public CompletableFuture<ControllerMembership> changeVoters(
             @Nullable NodeAddress added, @Nullable String removedName, EntryConditions conditions) {
-        WireWriter payload = new WireWriter()
-                .writeOptionalString(added == null ? null : added.toString())
-                .writeOptionalString(removedName);
+        WireWriter payload = ControllerMembership.encodeChange(added, removedName);
         return leaderRequests
                 .sendRequest(MessageTypes.CHANGE_VOTERS, conditions.writeTo(payload), COMMAND_TIMEOUT)
                 .thenApply(ControllerMembership::readFrom);
@@ -342,8 +347,16 @@ public final class ControllerClient implements AutoCloseable {
         }
         // Writes wait until the flood stage is published, and would time out before the next regular report.
         NodeMetadata node = getMetadata().findNode(nodeName);
-        if (node != null && node.isAtFloodStage() != floodStage.getAsBoolean()) {
+        boolean failed = diskFailed.getAsBoolean();
+        if (node != null
+                && (node.isAtFloodStage() != floodStage.getAsBoolean()
+                        || (node.diskState() == DiskState.FAILED && !failed))) {
             requestUsageReport();
+        }
+        NodeAddress leader = leaderRequests.getLeader();
+        if (node != null && leader != null && !node.isImpaired() && !floodStage.getAsBoolean() && failed) {
+            // The regular report reads the disk, which may fail or block.
+            network.send(leader, MessageTypes.REPORT_USAGE, new NodeUsage(0, false, Map.of(), Set.of(), true).encode());
         }
     }
 
@@ -355,7 +368,8 @@ public final class ControllerClient implements AutoCloseable {
                         ports.readDiskUsedFraction(),
                         floodStage.getAsBoolean(),
                         usageSampler.sampleWriteRates(writeCounters.get(), ports.getMonotonicMillis()),
-                        impairedPeers.get());
+                        impairedPeers.get(),
+                        diskFailed.getAsBoolean());
                 network.send(leader, MessageTypes.REPORT_USAGE, usage.encode());
             }
         } catch (IOException e) {

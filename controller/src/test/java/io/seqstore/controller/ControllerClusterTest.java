@@ -1,6 +1,7 @@
 package io.seqstore.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Checksums;
@@ -17,6 +18,7 @@ import io.seqstore.controller.client.NodeNameFile;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataLossReport;
+import io.seqstore.controller.raft.Raft;
 import io.seqstore.controller.server.FailureDetector;
 import io.seqstore.controller.state.Command;
 import io.seqstore.storage.io.LocalDisk;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -481,6 +484,172 @@ class ControllerClusterTest {
         assertThat(client.fetchLatestMetadata().join().getNode(follower).draining())
                 .isTrue();
         assertThat(client.changeVoters(null, null).join().voters()).hasSize(3);
+    }
+
+    @Test
+    void configuredControllersOfAFormerSingleNodeBecomeVotersUntilTheyAreRemoved()
+            throws IOException, InterruptedException {
+        cluster.close();
+        cluster = new EmbeddedControllers(directory, "x");
+        putEntry("first", "1");
+        cluster.killMembers("x");
+        cluster.setControllers("x", "y", "z");
+        cluster.startMembers("x", "y", "z");
+
+        waitUntil(() -> cluster.getServer("x").getCore().getRaft().getVoters().size() == 3);
+
+        List.of("y", "z").forEach(this::awaitCaughtUp);
+        cluster.killMembers("x");
+        assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
+        cluster.getAnyClient().changeVoters(null, "x").join();
+        eraseRuntimeDirectory("x");
+        cluster.startMembers("x");
+        cluster.awaitRegistrations();
+        Thread.sleep(1_500);
+        assertThat(cluster.getAnyClient().changeVoters(null, null).join().voters())
+                .hasSize(2);
+    }
+
+    @Test
+    void controllerNameIsAddedAgainAtAnotherAddress() throws IOException {
+        String reusedName = cluster.findFollowers().getLast();
+        cluster.killMembers(reusedName);
+        cluster.getAnyClient().changeVoters(null, reusedName).join();
+        eraseDisk(reusedName);
+        eraseRuntimeDirectory(reusedName);
+        cluster.changeAddress(reusedName);
+        cluster.startMembers(reusedName);
+        cluster.awaitRegistrations();
+        cluster.getAnyClient()
+                .changeVoters(cluster.getAddress(reusedName), null)
+                .join();
+        awaitCaughtUp(reusedName);
+
+        String leader = cluster.findLeader();
+        cluster.killMembers(leader);
+
+        assertThatCode(() -> putEntry("next", "1")).doesNotThrowAnyException();
+        // The other nodes still have the old address in their configuration, and must find the leader at the new one.
+        cluster.startMembers(leader);
+        cluster.awaitRegistrations();
+        Stream.of("a", "b", "c")
+                .filter(name -> !name.equals(reusedName))
+                .forEach(name ->
+                        cluster.getClient(leader).changeVoters(null, name).join());
+        assertThat(cluster.getClient(leader).changeVoters(null, null).join().leaderName())
+                .isEqualTo(reusedName);
+    }
+
+    @Test
+    void nodeThatMissedARecoveryDoesNotBlockTheNextElection() throws IOException {
+        cluster.setSnapshotInterval(1_024);
+        cluster.killMembers("a", "b", "c");
+        cluster.startMembers("a", "b", "d");
+        putLostEntries();
+        cluster.getClient("d").fetchLatestMetadata().join();
+        cluster.killMembers("d");
+        recoverFromControllerC();
+        cluster.killMembers("a", "b", "c");
+
+        cluster.startMembers("d");
+        for (String name : List.of("a", "b", "c")) {
+            cluster.startMembers(name);
+            // The witness of d must arrive before a quorum does.
+            LockSupport.parkNanos(1_000_000_000);
+        }
+
+        assertThatCode(() -> putEntry("last", "1")).doesNotThrowAnyException();
+    }
+
+    /** The lost log has later terms and a later snapshot than the recovered one. */
+    @Test
+    void controllerWithADiskFromBeforeARecoveryCatchesUp() throws IOException {
+        cluster.killMembers("c");
+        for (int round = 0; round < 4; round++) {
+            cluster.killMembers("a", "b");
+            cluster.startMembers("a", "b");
+            cluster.awaitRegistrations();
+        }
+        putLostEntries();
+        recoverFromControllerC();
+        putEntry("recovered", "1");
+        cluster.killMembers("a");
+        replaceDirectory("a", "erased-a");
+        eraseRuntimeDirectory("a");
+
+        cluster.startMembers("a");
+
+        waitUntil(() ->
+                cluster.getServer("a").getCore().getAppliedState().metadata().findEntry("test", "recovered") != null);
+        cluster.killMembers("b");
+        assertThat(putEntry("last", "1").getEntries("test"))
+                .extracting(entry -> entry.key().name())
+                .containsExactlyInAnyOrder("first", "recovered", "last");
+    }
+
+    /** A voter removal is resent after a change of the leader, when the result may have no live majority. */
+    @Test
+    void repeatedVoterRemovalIsNotRefused() {
+        List<String> followers = cluster.findFollowers();
+        String leader = cluster.findLeader();
+        cluster.getClient(leader).changeVoters(null, followers.getFirst()).join();
+        cluster.getClient(followers.getLast()).announceShutdown();
+        waitUntil(() -> !cluster.getClient(leader)
+                .getMetadata()
+                .getNode(followers.getLast())
+                .isLive());
+
+        assertThat(cluster.getClient(leader).changeVoters(null, followers.getFirst()))
+                .succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    /** The follower's Raft loop is blocked, as it is in an fsync, while its status is still served. */
+    @Test
+    void voterWithABlockedDiskIsInactive() throws InterruptedException {
+        String leader = cluster.findLeader();
+        String blocked = cluster.findFollowers().getFirst();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        CountDownLatch blocking = new CountDownLatch(1);
+        Raft raft = cluster.getServer(blocked).getCore().getRaft();
+        Thread testThread = Thread.currentThread();
+        // A future that is already complete runs its callback on this thread instead.
+        do {
+            raft.readLog().thenRun(() -> {
+                if (!Thread.currentThread().equals(testThread)) {
+                    blocking.countDown();
+                    released.join();
+                }
+            });
+        } while (!blocking.await(100, TimeUnit.MILLISECONDS));
+        try {
+            putEntry("last", "1");
+
+            assertThat(cluster.getClient(leader).changeVoters(null, null).join().inactiveVoters())
+                    .contains(blocked);
+        } finally {
+            released.complete(true);
+        }
+        waitUntil(() -> cluster.getClient(leader)
+                .changeVoters(null, null)
+                .join()
+                .inactiveVoters()
+                .isEmpty());
+    }
+
+    private void putLostEntries() {
+        for (int round = 0; round < 100; round++) {
+            putEntry("lost", String.valueOf(round));
+        }
+    }
+
+    private void recoverFromControllerC() throws IOException {
+        cluster.killMembers("a", "b");
+        eraseDisk("a");
+        eraseDisk("b");
+        cluster.startMembers("a", "b", "c");
+        awaitLossReport().acceptLoss();
+        cluster.awaitRegistrations();
+        putEntry("first", "2");
     }
 
     private void createForeignDirectory() throws IOException {

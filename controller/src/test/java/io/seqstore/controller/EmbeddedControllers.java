@@ -30,14 +30,13 @@ final class EmbeddedControllers implements AutoCloseable {
     private final Path directory;
     private final Map<String, NodeAddress> addresses = new TreeMap<>();
     private final Map<String, Member> members = new TreeMap<>();
-    private final String initialVoters;
+    private String initialVoters;
+    private int snapshotInterval = SNAPSHOT_INTERVAL;
     private String rejoinTimeout;
 
     EmbeddedControllers(Path directory, String... voterNames) throws IOException {
         this.directory = directory;
-        initialVoters = Arrays.stream(voterNames)
-                .map(name -> getAddress(name).toString())
-                .collect(Collectors.joining(","));
+        setControllers(voterNames);
         startMembers(voterNames);
         awaitRegistrations();
     }
@@ -45,6 +44,16 @@ final class EmbeddedControllers implements AutoCloseable {
     NodeAddress getAddress(String name) {
         return addresses.computeIfAbsent(
                 name, ignored -> new NodeAddress(name, new Endpoint("127.0.0.1", findFreePort())));
+    }
+
+    /** Sets {@code cluster.controllers} for the following starts. */
+    void setControllers(String... names) {
+        initialVoters =
+                Arrays.stream(names).map(name -> getAddress(name).toString()).collect(Collectors.joining(","));
+    }
+
+    void setSnapshotInterval(int entryCount) {
+        snapshotInterval = entryCount;
     }
 
     void setRejoinTimeout(String timeout) {
@@ -80,7 +89,7 @@ final class EmbeddedControllers implements AutoCloseable {
         for (String name : names) {
             Settings settings = createSettings(name);
             Transport transport = Transport.start(settings, null);
-            ControllerServer server = ControllerServer.start(settings, transport, SNAPSHOT_INTERVAL);
+            ControllerServer server = ControllerServer.start(settings, transport, snapshotInterval);
             ControllerClient client = ControllerClient.start(settings, transport);
             members.put(
                     name,

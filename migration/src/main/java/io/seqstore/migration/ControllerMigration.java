@@ -77,10 +77,17 @@ public final class ControllerMigration {
     }
 
     private void convertDirectory(List<NodeAddress> configuredVoters) throws IOException {
+        RatisDirectory source = RatisDirectory.read(disk, oldDirectory);
+        RaftLog log = LogConverter.convertLog(source, configuredVoters);
+        // Release 0.1.0 may have rejoined its cluster after an earlier conversion. Without metadata it has only held
+        // elections.
+        boolean hasMetadata = log.snapshot().state().length > 0
+                || log.entries().stream().anyMatch(entry -> entry.payload().length > 0);
+        if (target.hasLog() && hasMetadata && target.isBehind(log)) {
+            renameToBackup(target.getPath(), "raft-stale");
+        }
         if (!target.hasLog()) {
-            RatisDirectory source = RatisDirectory.read(disk, oldDirectory);
             source.getDefects().forEach(defect -> LOG.warn("in [{}], {}", oldDirectory, defect));
-            RaftLog log = LogConverter.convertLog(source, configuredVoters);
             DirectoryState state = classifyDirectory(source);
             target.writeLog(log, state);
             LOG.info(
@@ -91,11 +98,15 @@ public final class ControllerMigration {
         }
         // The record would vouch for a restored image of the old directory, although the new log has grown.
         Files.deleteIfExists(oldProgressPath);
-        Path backupDirectory = dataDirectory.resolve("controller-0.1.0");
+        renameToBackup(oldDirectory, "controller-0.1.0");
+    }
+
+    private void renameToBackup(Path directory, String backupName) throws IOException {
+        Path backupDirectory = dataDirectory.resolve(backupName);
         for (int number = 2; disk.exists(backupDirectory); number++) {
-            backupDirectory = dataDirectory.resolve("controller-0.1.0-" + number);
+            backupDirectory = dataDirectory.resolve(backupName + "-" + number);
         }
-        disk.rename(oldDirectory, backupDirectory);
+        disk.rename(directory, backupDirectory);
         disk.syncDirectory(dataDirectory);
     }
 

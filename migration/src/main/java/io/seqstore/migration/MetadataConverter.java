@@ -22,11 +22,11 @@ import java.util.stream.Stream;
 
 /**
  * Converts metadata records of release 0.1.0. Controllers convert separately and compare checksums, so each result depends
- * only on its record.
+ * only on its record, and must equal that of release 0.2.0.
  */
 final class MetadataConverter {
     /** Makes the nodes decide the dynamic field types of an index from the lists that its shards kept. */
-    private static final String UNDECIDED_FIELDS_PREFIX = "{\"upgrading\":true,\"releaseMappingCount\":";
+    private static final String UNDECIDED_FIELDS_JSON = "{\"upgrading\":true}";
 
     /** After a loss of metadata, the release skipped terms only at the next promotion. They are now skipped at once. */
     private static final long SKIPPED_TERM_COUNT = 10_000_000;
@@ -53,10 +53,7 @@ final class MetadataConverter {
                                                 convertKey(entry.key()), entry.version(), entry.json())),
                                 delta.changedIndices().stream()
                                         .map(index -> new MetadataEntry(
-                                                getFieldsKey(index.indexId()),
-                                                1,
-                                                UNDECIDED_FIELDS_PREFIX
-                                                        + index.mappings().size() + "}")))
+                                                getFieldsKey(index.indexId()), 1, UNDECIDED_FIELDS_JSON)))
                         .toList(),
                 Stream.concat(
                                 delta.deletedEntries().stream().map(MetadataConverter::convertKey),
@@ -86,18 +83,14 @@ final class MetadataConverter {
                 node.linksImpaired());
     }
 
-    /** Repeats the last mapping as a new version, which tells later operations from those of the release. */
     private static IndexMetadata convertIndex(io.seqstore.migration.v1.IndexMetadata index) {
         return new IndexMetadata(
                 index.indexId(),
                 index.name(),
                 index.creationTimeMillis(),
                 IndexSettings.ofStoredValues(index.settings().getValues()),
-                Stream.concat(
-                                index.mappings().stream(),
-                                Stream.of(index.mappings().getLast()))
-                        .map(mapping -> new MappingVersion(mapping.mappingJson(), mapping.fieldLimit()))
-                        .toList());
+                convertAll(
+                        index.mappings(), mapping -> new MappingVersion(mapping.mappingJson(), mapping.fieldLimit())));
     }
 
     /** The release recorded no evidence that a removed copy is complete, so none is eligible. */

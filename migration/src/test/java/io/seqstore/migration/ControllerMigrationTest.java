@@ -2,15 +2,21 @@ package io.seqstore.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.PlacementRule;
 import io.seqstore.controller.protocol.RuntimeFile;
 import io.seqstore.controller.raft.DirectoryState;
 import io.seqstore.controller.raft.RaftDirectory;
 import io.seqstore.controller.raft.RaftLog;
+import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.ControllerState;
+import io.seqstore.controller.state.Planner;
 import io.seqstore.controller.state.StateChange;
 import io.seqstore.migration.ratis.RatisDirectory;
 import io.seqstore.storage.io.Disk;
@@ -24,6 +30,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -32,6 +39,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The fixture holds the directories of three killed controllers of release 0.1.0. Their logs are equal, and remove and add
@@ -54,10 +64,6 @@ class ControllerMigrationTest {
         RaftLog wholeLog = convertLog("node-3");
         ControllerState expected = applyLog(wholeLog);
         assertThat(expected.getMetadata().getIndices())
-                .allSatisfy(index -> assertThat(expected.getMetadata()
-                                .findEntry("index_fields", Long.toString(index.indexId()))
-                                .json())
-                        .contains("\"releaseMappingCount\":" + index.getMappingVersion() + "}"))
                 .map(IndexMetadata::name)
                 .containsExactly("fourth", "second", "third");
         assertThat(wholeLog.entries().stream()
@@ -80,6 +86,42 @@ class ControllerMigrationTest {
                                     wholeLog.entries().size()));
             assertThat(encodeState(applyLog(log))).isEqualTo(encodeState(expected));
         }
+    }
+
+    /** Controllers of both releases can convert the logs of one cluster. The hashes come from the build of 0.2.0. */
+    @ParameterizedTest
+    @CsvSource({"node-2, -959319798", "node-3, 1148302462"})
+    void convertsExactlyAsTheEarlierRelease(String nodeName, int expectedHash) throws IOException {
+        RaftLog log = convertLog(nodeName);
+        Object[] payloads = Stream.concat(
+                        Stream.of(log.snapshot().state()),
+                        log.entries().stream().map(RaftLog.Entry::payload))
+                .toArray();
+
+        assertThat(Arrays.deepHashCode(payloads)).isEqualTo(expectedHash);
+    }
+
+    @Test
+    void firstRegistrationAddsAMappingVersionForLaterOperations() throws IOException {
+        ControllerState converted = applyLog(convertLog("node-3"));
+        ControllerState state = converted;
+        for (String name : List.of("first", "second")) {
+            var endpoint = new Endpoint(name + ".invalid", 1);
+            var registration = new Command.RegisterNode(
+                    new NodeDescriptor(name, "rack", name, endpoint, endpoint, false, true), 0, 1, "disk", 0, 0);
+            state = state.applyChange(new Planner(PlacementRule.DEFAULT)
+                    .planChange(state, state.getTimeMillis(), List.of(registration))
+                    .change());
+        }
+
+        ClusterMetadata metadata = state.getMetadata();
+        assertThat(converted.getMetadata().getIndices()).hasSize(3).allSatisfy(index -> {
+            assertThat(metadata.getIndex(index.indexId()).getMappingVersion())
+                    .isEqualTo(index.mappings().size());
+            assertThat(metadata.findEntry("index_fields", Long.toString(index.indexId()))
+                            .json())
+                    .contains("\"releaseMappingCount\":" + index.mappings().size() + "}");
+        });
     }
 
     @Test
@@ -177,6 +219,28 @@ class ControllerMigrationTest {
             assertThat(data.resolve("controller-0.1.0/marker")).exists();
         }
         assertThat(operationCount).isGreaterThan(10);
+    }
+
+    /** The parameter tells whether the log of the earlier conversion has fallen behind, or has grown. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsTheMoreAdvancedOfTwoLogs(boolean stale) throws IOException {
+        RaftLog log = convertLog("node-3");
+        List<RaftLog.Entry> entries = new ArrayList<>(log.entries());
+        if (stale) {
+            entries.removeLast();
+        } else {
+            entries.add(new RaftLog.Entry(log.term(), new byte[0], List.of()));
+        }
+        Path data = root.resolve("node-3");
+        RaftDirectory target = RaftDirectory.createLocal("node-3", data, root.resolve("runtime"));
+        target.writeLog(new RaftLog(log.term(), log.votedFor(), log.snapshot(), entries), DirectoryState.REPLACED);
+        byte[] earlierLog = Files.readAllBytes(data.resolve("raft/log"));
+
+        createMigration("node-3").migrateDirectory(List.of());
+
+        assertThat(data.resolve(stale ? "raft-stale/log" : "raft/log")).hasBinaryContent(earlierLog);
+        assertThat(target.isBehind(log)).isFalse();
     }
 
     /** Every operation after the first {@code successCount} fails, as after the death of the process. */

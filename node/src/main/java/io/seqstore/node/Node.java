@@ -12,6 +12,7 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.ControllerServer;
 import io.seqstore.controller.ControllerSettings;
+import io.seqstore.controller.protocol.RuntimeFile;
 import io.seqstore.migration.ControllerMigration;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.NodeMetrics;
@@ -78,6 +79,7 @@ public final class Node implements AutoCloseable {
         this.resources = resources;
         resources.push(DirectoryLock.acquire(settings.get(NodeSettings.PATH_DATA)));
         var levelFile = new FeatureLevelFile(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), Release.CURRENT);
+        RuntimeFile.deleteRecordsOfOtherBoots(settings.get(ControllerSettings.PATH_RUNTIME));
         transport = Transport.start(settings, tls);
         resources.push(transport);
         var levelTracker = new FeatureLevelTracker(levelFile, transport, fatalFailure::complete);

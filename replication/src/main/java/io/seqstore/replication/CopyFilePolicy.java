@@ -38,7 +38,8 @@ final class CopyFilePolicy {
             return false;
         }
         NodeMetadata node = metadata.findNode(nodeName);
-        boolean needsSpace = node != null && node.diskState() != DiskState.NORMAL;
+        boolean needsSpace =
+                node != null && node.diskState() != DiskState.NORMAL && node.diskState() != DiskState.FAILED;
         // The shard cannot become green before this node has the space for its new copy.
         boolean awaitsSpace = node != null
                 && node.isAtFloodStage()

@@ -8,7 +8,9 @@ public enum DiskState {
     /** Copies are moved off the node. */
     ABOVE_HIGH_WATERMARK,
     /** As above the high watermark, and the node's copies leave their in-sync sets where the minimum remains. */
-    AT_FLOOD_STAGE;
+    AT_FLOOD_STAGE,
+    /** The disk returns I/O errors or completes no write, so its copies cannot catch up. Needs feature level 2. */
+    FAILED;
 
     public boolean exceedsHighWatermark() {
         return this == ABOVE_HIGH_WATERMARK || this == AT_FLOOD_STAGE;

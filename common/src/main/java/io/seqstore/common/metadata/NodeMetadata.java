@@ -55,6 +55,11 @@ public record NodeMetadata(
         return state != NodeState.ABSENT;
     }
 
+    /** Returns whether a copy on this node cannot catch up, although the node may be live. */
+    public boolean isImpaired() {
+        return linksImpaired || diskState == DiskState.FAILED;
+    }
+
     public boolean isAtFloodStage() {
         return diskState == DiskState.AT_FLOOD_STAGE;
     }

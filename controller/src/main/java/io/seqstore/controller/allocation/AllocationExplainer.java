@@ -3,6 +3,7 @@ package io.seqstore.controller.allocation;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -29,6 +30,9 @@ public final class AllocationExplainer {
         } else if (shard.assignedCopies().stream()
                 .anyMatch(copy -> metadata.getNode(copy.nodeName()).isAtFloodStage())) {
             return "a copy's disk is at the flood stage: free space on it, or add a data node";
+        } else if (shard.assignedCopies().stream()
+                .anyMatch(copy -> metadata.getNode(copy.nodeName()).diskState() == DiskState.FAILED)) {
+            return "a copy's disk has failed: repair it, or the copy is rebuilt on another node after index.unassigned.node_left.delayed_timeout";
         } else if (health.unassignedShards() == 0) {
             return "the missing copies are catching up";
         } else if (metadata.getNodes().stream().allMatch(node -> NodeSelector.findObstacle(node, shard) != null)) {
@@ -44,6 +48,7 @@ public final class AllocationExplainer {
         }
         String nodeState = node.isReachable()
                 ? (node.linksImpaired() ? "; the node's links to its peers are slow or broken" : "")
+                        + (node.diskState() == DiskState.FAILED ? "; its disk has failed" : "")
                         + (node.isAtFloodStage() ? "; its disk is at the flood stage" : "")
                 : "; the node has been absent since " + Instant.ofEpochMilli(node.stateSinceMillis());
         if (copy.nodeName().equals(shard.conflictNode())) {

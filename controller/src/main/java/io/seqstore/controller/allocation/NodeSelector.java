@@ -67,6 +67,8 @@ public final class NodeSelector {
             return "the node is not live";
         } else if (node.draining()) {
             return "the node is draining";
+        } else if (node.diskState() == DiskState.FAILED) {
+            return "the node's disk has failed";
         } else if (node.linksImpaired()) {
             return "the node's links to its peers are slow or broken";
         } else if (shard.primaryTerm() > 0 && node.diskState().exceedsHighWatermark()) {

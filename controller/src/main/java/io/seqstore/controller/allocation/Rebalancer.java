@@ -95,9 +95,10 @@ public final class Rebalancer {
         }
         if (nodes.stream()
                 .allMatch(node -> isStable.test(node)
-                        && (node.isLive() || placement.getShardIds(node.name()).isEmpty()))) {
+                        && ((node.isLive() && node.diskState() != DiskState.FAILED)
+                                || placement.getShardIds(node.name()).isEmpty()))) {
             var copyLoads = nodes.stream()
-                    .filter(node -> node.isLive() && !node.draining() && !node.linksImpaired())
+                    .filter(node -> node.isLive() && !node.draining() && !node.isImpaired())
                     .mapToDouble(node -> getLoad(node.name()).copyLoad)
                     .summaryStatistics();
             Set<String> racks = nodes.stream().map(NodeMetadata::rack).collect(Collectors.toSet());
@@ -121,7 +122,10 @@ public final class Rebalancer {
             boolean leaving = copy.retiring()
                     || shard.assignedCopies().stream().anyMatch(other -> other.replacedCopyId() == copy.copyId());
             NodeMetadata node = metadata.getNode(copy.nodeName());
-            boolean recovering = node.isReachable() && !ClusterMetadata.isCopyStarted(shard, node);
+            boolean recovering = node.isReachable()
+                    && !node.isImpaired()
+                    && !node.isAtFloodStage()
+                    && !ClusterMetadata.isCopyStarted(shard, node);
             load.copyLoad += leaving ? 0 : computeWeight(shard);
             load.relocatingCount += leaving ? 1 : 0;
             load.recoveringCount += recovering && shard.primaryNode() != null ? 1 : 0;
@@ -182,7 +186,7 @@ public final class Rebalancer {
                     .map(copy -> metadata.getNode(copy.nodeName()))
                     .filter(node -> node.isLive()
                             && !node.draining()
-                            && !node.linksImpaired()
+                            && !node.isImpaired()
                             && !node.isAtFloodStage()
                             && isStable.test(node))
                     .map(NodeMetadata::name)
@@ -252,6 +256,7 @@ public final class Rebalancer {
                         // Nodes order equal indices differently, so that a new node receives shards of all indices.
                         .thenComparingLong(shardId -> (shardId.indexId() + node.incarnation()) * 0x9E3779B97F4A7C15L))
                 .map(metadata::getShard)
+                .filter(shard -> ClusterMetadata.isCopyStarted(shard, node))
                 .toList();
     }
 

@@ -58,6 +58,10 @@ public final class MetadataSubscription {
     private final Set<NodeAddress> polledControllers = new HashSet<>();
     private final Set<NodeAddress> unreachableControllers = ConcurrentHashMap.newKeySet();
     private final Map<NodeAddress, List<NodeAddress>> reportedVoters = new HashMap<>();
+    /** The controllers whose configured and learned addresses differ. */
+    private final Set<String> namesWithTwoAddresses = new HashSet<>();
+
+    private final Set<String> namesAtLearnedAddress = new HashSet<>();
     private volatile List<NodeAddress> controllers;
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private volatile long witnessWriteDeadlineMillis = Long.MAX_VALUE;
@@ -125,6 +129,10 @@ public final class MetadataSubscription {
 
     /** Polls the configured controllers and those that the metadata or a controller lists. Runs on the event loop. */
     public void pollControllers() {
+        pollControllers(0);
+    }
+
+    private void pollControllers(long failureCount) {
         Map<String, NodeAddress> byName = new TreeMap<>();
         reportedVoters.values().stream().flatMap(List::stream).forEach(voter -> byName.put(voter.name(), voter));
         for (NodeMetadata node : metadata.getNodes()) {
@@ -132,9 +140,26 @@ public final class MetadataSubscription {
                 byName.put(node.name(), node.getAddress());
             }
         }
-        configuredControllers.forEach(controller -> byName.put(controller.name(), controller));
+        namesWithTwoAddresses.clear();
+        for (NodeAddress configured : configuredControllers) {
+            NodeAddress learned = byName.getOrDefault(configured.name(), configured);
+            byName.put(configured.name(), namesAtLearnedAddress.contains(configured.name()) ? learned : configured);
+            if (!learned.equals(configured)) {
+                namesWithTwoAddresses.add(configured.name());
+            }
+        }
         controllers = List.copyOf(byName.values());
-        controllers.stream().filter(polledControllers::add).forEach(controller -> sendPoll(controller, 0));
+        controllers.stream().filter(polledControllers::add).forEach(controller -> sendPoll(controller, failureCount));
+    }
+
+    /** Either address can be the newer one, and both can lead to one process, so failed polls alternate between them. */
+    private void switchAddress(NodeAddress failed, long failureCount) {
+        if (controllers.contains(failed) && namesWithTwoAddresses.contains(failed.name())) {
+            if (!namesAtLearnedAddress.remove(failed.name())) {
+                namesAtLearnedAddress.add(failed.name());
+            }
+            pollControllers(failureCount);
+        }
     }
 
     private void sendPoll(NodeAddress controller, long failureCount) {
@@ -172,7 +197,10 @@ public final class MetadataSubscription {
             unreachableControllers.add(controller);
             delayMillis = SLOW_RETRY_DELAY_MILLIS;
         }
-        loop.schedule(delayMillis, () -> sendPoll(controller, failureCount));
+        loop.schedule(delayMillis, () -> {
+            switchAddress(controller, failureCount);
+            sendPoll(controller, failureCount);
+        });
     }
 
     private void handleResponse(NodeAddress controller, WireReader response) {

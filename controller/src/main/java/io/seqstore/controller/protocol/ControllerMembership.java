@@ -5,6 +5,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The voting controllers, as their leader knows them.
@@ -27,6 +28,13 @@ public record ControllerMembership(String leaderName, List<NodeAddress> voters, 
                         && metadata.findNode(name) != null
                         && metadata.getNode(name).isLive())
                 .toList();
+    }
+
+    /** Encodes a request that adds and removes a voter. With two null arguments it only reads the membership. */
+    public static WireWriter encodeChange(@Nullable NodeAddress added, @Nullable String removedName) {
+        return new WireWriter()
+                .writeOptionalString(added == null ? null : added.toString())
+                .writeOptionalString(removedName);
     }
 
     public static List<NodeAddress> readVoters(WireReader reader) {

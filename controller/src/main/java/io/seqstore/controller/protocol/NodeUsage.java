@@ -14,7 +14,16 @@ import java.util.Set;
  * @param impairedPeers the nodes to which the node's links are slow or broken
  */
 public record NodeUsage(
-        double diskUsedFraction, boolean atFloodStage, Map<ShardId, Double> writeRates, Set<String> impairedPeers) {
+        double diskUsedFraction,
+        boolean atFloodStage,
+        Map<ShardId, Double> writeRates,
+        Set<String> impairedPeers,
+        boolean diskFailed) {
+    public NodeUsage(
+            double diskUsedFraction, boolean atFloodStage, Map<ShardId, Double> writeRates, Set<String> impairedPeers) {
+        this(diskUsedFraction, atFloodStage, writeRates, impairedPeers, false);
+    }
+
     public static NodeUsage readFrom(WireReader reader) {
         double diskUsedFraction = reader.readDouble();
         boolean atFloodStage = reader.readBoolean();
@@ -23,7 +32,11 @@ public record NodeUsage(
             writeRates.put(reader.readShardId(), reader.readDouble());
         }
         return new NodeUsage(
-                diskUsedFraction, atFloodStage, writeRates, Set.copyOf(reader.readList(WireReader::readString)));
+                diskUsedFraction,
+                atFloodStage,
+                writeRates,
+                Set.copyOf(reader.readList(WireReader::readString)),
+                reader.hasRemaining() && reader.readBoolean());
     }
 
     public WireWriter encode() {
@@ -32,6 +45,7 @@ public record NodeUsage(
                 .writeBoolean(atFloodStage)
                 .writeVarInt(writeRates.size());
         writeRates.forEach((shardId, rate) -> writer.writeShardId(shardId).writeDouble(rate));
-        return writer.writeCollection(impairedPeers, (nodeName, output) -> output.writeString(nodeName));
+        return writer.writeCollection(impairedPeers, (nodeName, output) -> output.writeString(nodeName))
+                .writeBoolean(diskFailed);
     }
 }

@@ -6,15 +6,20 @@ import io.seqstore.common.FileLookups;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.RuntimeRecord;
+import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +30,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class RuntimeFile implements RuntimeRecord {
     private static final Logger LOG = LoggerFactory.getLogger(RuntimeFile.class);
+
+    private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final String BOOT_PREFIX = "seqstore-boot.";
+    private static final Pattern RECORD_NAME =
+            Pattern.compile("[a-z.]+-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     private final Path directory;
     private final Path path;
@@ -40,6 +50,47 @@ public final class RuntimeFile implements RuntimeRecord {
     public static Path resolvePath(Path directory, String nodeName, Path subject) {
         String key = nodeName + subject.toAbsolutePath().normalize();
         return directory.resolve(subject.getFileName() + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
+    }
+
+    /** Must precede each use of {@code directory}, in case it is on a disk, where a power loss leaves stale records. */
+    public static void deleteRecordsOfOtherBoots(Path directory) throws IOException {
+        if (FileLookups.exists(BOOT_ID_PATH)) {
+            deleteRecordsOfOtherBoots(directory, Files.readString(BOOT_ID_PATH).strip());
+        }
+    }
+
+    /** Nodes that share {@code directory} can delete each other's new records, which costs only time. */
+    static void deleteRecordsOfOtherBoots(Path directory, String bootId) throws IOException {
+        Path marker = directory.resolve(BOOT_PREFIX + bootId);
+        try {
+            createPrivateDirectory(directory);
+            Files.write(marker, new byte[0]);
+            new LocalDisk().syncDirectory(directory);
+        } catch (IOException e) {
+            LOG.warn("cannot write [{}]: {}", marker, e.toString());
+        }
+        List<Path> paths;
+        try {
+            paths = new LocalDisk()
+                    .listNames(directory).stream().map(directory::resolve).toList();
+        } catch (FileSystemException _) {
+            return; // No record can be read there either.
+        }
+        List<Path> otherMarkers = paths.stream()
+                .filter(path -> path.getFileName().toString().startsWith(BOOT_PREFIX) && !path.equals(marker))
+                .toList();
+        if (!otherMarkers.isEmpty()) {
+            // The markers go last, so that an interrupted call is repeated.
+            for (Path path : Stream.concat(
+                            paths.stream()
+                                    .filter(path -> RECORD_NAME
+                                            .matcher(path.getFileName().toString())
+                                            .matches()),
+                            otherMarkers.stream())
+                    .toList()) {
+                Files.deleteIfExists(path);
+            }
+        }
     }
 
     /** Fails for a directory that another user created. */

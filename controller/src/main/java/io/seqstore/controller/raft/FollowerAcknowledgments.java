@@ -1,5 +1,7 @@
 package io.seqstore.controller.raft;
 
+import static io.seqstore.controller.raft.MicroRaftCodec.MODEL;
+
 import io.microraft.RaftEndpoint;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -13,6 +15,7 @@ import java.util.Map;
 /** What the followers have acknowledged in one term of this leader. Not thread-safe. */
 final class FollowerAcknowledgments {
     private final Map<RaftEndpoint, Long> indexes = new HashMap<>();
+    private final Map<RaftEndpoint, Long> firstRefusedIndexes = new HashMap<>();
     private final Map<RaftEndpoint, AppendEntriesSuccessResponse> withheldResponses = new LinkedHashMap<>();
 
     /**
@@ -30,6 +33,16 @@ final class FollowerAcknowledgments {
                     .count();
             return (voters.size() % 2 == 1 || followerCount >= voters.size() / 2) && released.add(withheld);
         });
+        if (withheldResponses.containsKey(response.getSender())) {
+            // MicroRaft would take the sender for silent and resign, which restarts the catch-up of the other
+            // followers.
+            released.add(MODEL.createAppendEntriesSuccessResponseBuilder()
+                    .setGroupId(response.getGroupId())
+                    .setSender(response.getSender())
+                    .setTerm(response.getTerm())
+                    .setFlowControlSequenceNumber(response.getFlowControlSequenceNumber())
+                    .build());
+        }
         return released;
     }
 
@@ -37,5 +50,27 @@ final class FollowerAcknowledgments {
     boolean showsLostEntry(AppendEntriesFailureResponse response) {
         return response.getExpectedNextIndex() > 0
                 && response.getExpectedNextIndex() - 1 <= indexes.getOrDefault(response.getSender(), -1L);
+    }
+
+    /**
+     * MicroRaft steps back by one entry per refusal and round trip. Returns refusals that double its distance from the first
+     * one. Only the last ends the request's backoff, so that one request follows.
+     */
+    List<AppendEntriesFailureResponse> multiplyRefusal(AppendEntriesFailureResponse response) {
+        long refusedIndex = response.getExpectedNextIndex();
+        long distance = firstRefusedIndexes.merge(response.getSender(), refusedIndex, Math::max) - refusedIndex;
+        long lastIndex = Math.min(
+                refusedIndex, Math.max(refusedIndex - distance, indexes.getOrDefault(response.getSender(), 0L) + 2));
+        List<AppendEntriesFailureResponse> refusals = new ArrayList<>();
+        for (long index = refusedIndex; index >= lastIndex; index--) {
+            refusals.add(MODEL.createAppendEntriesFailureResponseBuilder()
+                    .setGroupId(response.getGroupId())
+                    .setSender(response.getSender())
+                    .setTerm(response.getTerm())
+                    .setExpectedNextIndex(index)
+                    .setFlowControlSequenceNumber(index == lastIndex ? response.getFlowControlSequenceNumber() : -1)
+                    .build());
+        }
+        return refusals;
     }
 }

@@ -6,6 +6,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ControllerMembership;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A controller's Raft state, as it reports it to the other controllers.
@@ -30,9 +31,17 @@ public record MemberStatus(
                 && statuses.stream().filter(MemberStatus::isReplaced).count() > statuses.size() / 2;
     }
 
-    /** Returns whether this member acknowledges entries. One that was just added has them before its directory is current. */
+    /**
+     * Returns whether this member acknowledges entries, given an earlier {@code leaderStatus}. A current directory does not show
+     * that, since its disk may be blocked.
+     */
     public boolean followsLeader(MemberStatus leaderStatus) {
-        return isCurrent() || (gateId != 0 && lastEntry.compareTo(leaderStatus.lastEntry) >= 0);
+        return gateId != 0 && lastEntry.compareTo(leaderStatus.lastEntry) >= 0;
+    }
+
+    boolean hasOnlyVoter(String name) {
+        return Stream.concat(committedVoters.stream(), latestVoters.stream())
+                .allMatch(voter -> voter.name().equals(name));
     }
 
     boolean isCurrent() {

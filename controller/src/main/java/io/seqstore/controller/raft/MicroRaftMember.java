@@ -6,15 +6,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.microraft.MembershipChangeMode;
 import io.microraft.Ordered;
 import io.microraft.RaftNode;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.protocol.MessageTypes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,7 +83,7 @@ public final class MicroRaftMember implements Raft {
     private final NodeHost loop = new NodeHost();
     private final TickTimer tickTimer;
     private final TimeoutBackoff backoff = new TimeoutBackoff();
-    private final Map<String, NodeAddress> addressOverrides = new HashMap<>();
+    private final VoterAddresses addresses;
     private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
     private volatile List<NodeAddress> voters;
     /** Is updated before each message, and read without the event loop, so that no read waits for an fsync. */
@@ -91,6 +94,7 @@ public final class MicroRaftMember implements Raft {
 
     private volatile boolean leaderKnown;
     private volatile long witnessedIndex;
+    private volatile @Nullable NodeAddress leaderToJoin;
     private @Nullable Session session;
     private long leaderTerm;
     private boolean stopped;
@@ -101,7 +105,7 @@ public final class MicroRaftMember implements Raft {
         this.stateMachine = stateMachine;
         tickTimer = new TickTimer(loop, ports.monotonicMillis(), this::runTick, this::countTicksUntilDue);
         nodeName = settings.localAddress().name();
-        settings.initialVoters().forEach(voter -> addressOverrides.put(voter.name(), voter));
+        addresses = new VoterAddresses(settings.initialVoters(), loop, this::requestStatus);
         voters = resolveVoters(settings.initialVoters());
     }
 
@@ -112,8 +116,11 @@ public final class MicroRaftMember implements Raft {
                 .registerHandler(
                         MessageTypes.RAFT_MESSAGE,
                         (sender, payload) -> callSession(current -> {
-                            if (current.node != null) {
-                                current.node.handleMessage(MicroRaftCodec.decodeMessage(new Voter(sender), payload));
+                            RaftMessage message = MicroRaftCodec.decodeMessage(new Voter(sender), payload);
+                            if (isSoleVoter(current)) {
+                                refuseMessage(current, sender, message);
+                            } else if (current.node != null) {
+                                current.node.handleMessage(message);
                                 // The response tells the leader that a large request is handled, fsync included.
                                 current.node.runTasks();
                             }
@@ -182,14 +189,18 @@ public final class MicroRaftMember implements Raft {
                     .filter(voter ->
                             voters.stream().noneMatch(present -> present.name().equals(voter.name())))
                     .findFirst();
-            Optional<NodeAddress> removed =
-                    voters.stream().filter(voter -> !newVoters.contains(voter)).findFirst();
+            Optional<NodeAddress> removed = Voter.toAddresses(
+                            node.getEffectiveMembers().getVotingMembers())
+                    .stream()
+                    .sorted(Comparator.comparing(NodeAddress::name))
+                    .filter(voter -> newVoters.stream().noneMatch(kept -> addresses.isAddressOf(voter, kept)))
+                    .findFirst();
             CompletableFuture<?> change;
             if (added.isPresent()) {
                 // The change takes effect at once, so a voter whose gate has not opened could cost the quorum.
                 change = waitForStatuses(List.of(added.get()), 1, loop, status -> status.term() > 0)
                         .thenCompose(_ -> {
-                            addressOverrides.put(added.get().name(), added.get());
+                            addresses.setSelected(added.get(), true);
                             return changeVoter(added.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
                         });
             } else if (removed.isEmpty()) {
@@ -221,6 +232,11 @@ public final class MicroRaftMember implements Raft {
     @Override
     public boolean hasLeader() {
         return leaderKnown;
+    }
+
+    @Override
+    public @Nullable NodeAddress getLeaderToJoin() {
+        return leaderToJoin;
     }
 
     @Override
@@ -256,6 +272,20 @@ public final class MicroRaftMember implements Raft {
         });
     }
 
+    @Override
+    public void skipTerms() {
+        loop.execute(() -> {
+            if (session != null && session.node != null) {
+                RaftLog log = session.store.getLog();
+                long minimumTerm = log.getLastEntry().getNextEpochTerm();
+                if (log.term() < minimumTerm) {
+                    updateLeaderTerm(0);
+                    loop.restartNode(minimumTerm);
+                }
+            }
+        });
+    }
+
     /** A disk that refuses writes does not fail the start, so that the node can still delete indices. */
     private void openDirectory() {
         if (stopped) {
@@ -280,6 +310,35 @@ public final class MicroRaftMember implements Raft {
                 scheduleReopening(e.toString());
             }
         }
+    }
+
+    /** Returns whether this member can elect itself without asking another one, so that it must never follow one. */
+    private boolean isSoleVoter(Session current) {
+        return getStatus(current).hasOnlyVoter(nodeName)
+                && (ports.directory().getState() == DirectoryState.CURRENT
+                        || settings.initialVoters().size() == 1);
+    }
+
+    /**
+     * A snapshot follows the removal of a voter, so a removed one has led only earlier terms. Any other leader has a group
+     * that counts this member as a voter, and whose entries this member would continue alone.
+     */
+    private void refuseMessage(Session current, NodeAddress sender, RaftMessage message) {
+        if ((message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest)
+                && message.getTerm()
+                        >= current.store.getLog().snapshot().lastEntry().term()) {
+            stopAfterFailure(
+                    new IllegalStateException(
+                            "controller [" + sender.name() + "] leads a cluster in which this node is a voter, but ["
+                                    + ports.directory().getPath()
+                                    + "] names it as the only voter; set cluster.controllers as on that controller, and if this repeats, start with an empty path.data"));
+        }
+    }
+
+    private void stopAfterFailure(RuntimeException failure) {
+        stopped = true;
+        closeSession();
+        stateMachine.handleFailure(failure);
     }
 
     private MicroRaftStore openStore(RaftDirectory directory, RaftLog log) throws IOException {
@@ -313,6 +372,7 @@ public final class MicroRaftMember implements Raft {
         session = null;
         publishedStatus = null;
         leaderKnown = false;
+        leaderToJoin = null;
         updateLeaderTerm(0);
         if (closed != null && closed.node != null) {
             closed.store.refuseWrites(new IOException("the Raft member has stopped"));
@@ -362,9 +422,7 @@ public final class MicroRaftMember implements Raft {
         } finally {
             RuntimeException failure = current.stateMachine.getFailure();
             if (failure != null) {
-                stopped = true;
-                closeSession();
-                stateMachine.handleFailure(failure);
+                stopAfterFailure(failure);
             } else if (session == current && (!running || current.store.getFailure() != null)) {
                 String reason = String.valueOf(current.store.getFailure());
                 closeSession();
@@ -378,9 +436,16 @@ public final class MicroRaftMember implements Raft {
         if (!verified) {
             current.gate.evaluateStatuses(getStatus(current), current.elapsedMillis);
         }
+        NodeAddress leader = verified ? null : current.gate.findLeaderToJoin(getStatus(current));
+        leaderToJoin = leader == null ? null : addresses.resolveAddress(leader);
         if (current.node == null) {
             if (!current.gate.isOpen()) {
                 return true;
+            }
+            if (current.gate.isLogSuperseded(getStatus(current))) {
+                LOG.warn("discarding the Raft log, because the controllers have recovered without it");
+                current.store.discardLog();
+                current.stateMachine.restoreSnapshot();
             }
             if (!current.isCaughtUp()) {
                 current.store.replaceInitialVoters(current.gate.findCommittedVoters(getStatus(current)));
@@ -466,8 +531,7 @@ public final class MicroRaftMember implements Raft {
     private CompletableFuture<?> requestStatuses(
             List<NodeAddress> members, Executor executor, BiConsumer<NodeAddress, MemberStatus> consumer) {
         return CompletableFuture.allOf(members.stream()
-                .map(member -> ports.messenger()
-                        .request(member, MessageTypes.RAFT_MEMBER_STATUS, new WireWriter(0), STATUS_TIMEOUT)
+                .map(member -> requestStatus(member)
                         .handleAsync(
                                 (response, failure) -> {
                                     if (failure == null) {
@@ -477,6 +541,10 @@ public final class MicroRaftMember implements Raft {
                                 },
                                 executor))
                 .toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<WireReader> requestStatus(NodeAddress member) {
+        return ports.messenger().request(member, MessageTypes.RAFT_MEMBER_STATUS, new WireWriter(0), STATUS_TIMEOUT);
     }
 
     private MemberStatus getStatus(Session current) {
@@ -551,7 +619,7 @@ public final class MicroRaftMember implements Raft {
 
         @Override
         public NodeAddress resolveAddress(NodeAddress address) {
-            return addressOverrides.getOrDefault(address.name(), address);
+            return addresses.resolveAddress(address);
         }
 
         @Override

@@ -168,9 +168,12 @@ final class MicroRaftNode implements Transport {
                     .forEach(node::handle);
         } else if (message instanceof AppendEntriesFailureResponse response
                 && response.getTerm() == term
-                && isLeader()
-                && acknowledgments.showsLostEntry(response)) {
-            startElection();
+                && isLeader()) {
+            if (acknowledgments.showsLostEntry(response)) {
+                startElection();
+            } else {
+                acknowledgments.multiplyRefusal(response).forEach(node::handle);
+            }
         } else if (message instanceof PreVoteResponse && message.getTerm() > term + 1 && getLeaderName() == null) {
             // MicroRaft takes no term from a pre-vote, so the only voter that can be elected could be refused for ever.
             host.restartNode(message.getTerm());

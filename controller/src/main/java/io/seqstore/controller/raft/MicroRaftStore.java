@@ -121,6 +121,13 @@ final class MicroRaftStore implements RaftStore {
         }
     }
 
+    /** Keeps only the term, the vote and the voters. It must precede {@link #restoreState}. */
+    void discardLog() throws IOException {
+        snapshot = new RaftLog.Snapshot(EntryId.NONE, snapshot.voters(), new byte[0]);
+        entries.clear();
+        rewriteLog(DirectoryState.REPLACED);
+    }
+
     /** Must precede each message. */
     void flushVote() throws IOException {
         if (voteChanged || failure != null) {

@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One controller's member of the Raft group. Entries and snapshots are opaque. Thread-safe, and no call blocks.
@@ -65,6 +66,10 @@ public interface Raft {
     /** Returns whether this member knows a leader. */
     boolean hasLeader();
 
+    /** Returns the leader if {@code cluster.controllers} lists this member, but it has never been a voter. */
+    @Nullable
+    NodeAddress getLeaderToJoin();
+
     /** Supports no candidate whose log ends before {@code index}, because a node has seen that index committed. */
     void setWitnessedIndex(long index);
 
@@ -76,4 +81,7 @@ public interface Raft {
 
     /** Lets the member with {@link MemberStatus#gateId} take part although most directories were replaced. */
     CompletableFuture<?> approveRejoin(long gateId);
+
+    /** Continues in a term above every term that a lost log can have. */
+    void skipTerms();
 }

@@ -1,5 +1,7 @@
 package io.seqstore.controller.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.Checksums;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.NodeAddress;
@@ -77,6 +79,16 @@ public final class RaftDirectory {
         return disk.exists(directory.resolve(LOG_NAMES.getFirst()));
     }
 
+    /** Returns whether {@code log} is more advanced than the stored one, or has the same entries and a later term. */
+    public boolean isBehind(RaftLog log) throws IOException {
+        RaftLog stored = new RaftDirectory(disk, requireNonNull(directory.getParent()), progressRecord, identifier)
+                .readLog(List.of());
+        return Comparator.comparing(RaftLog::getLastEntry)
+                        .thenComparingLong(RaftLog::term)
+                        .compare(log, stored)
+                > 0;
+    }
+
     /** Atomically and durably replaces the log, and sets what is known about its completeness. */
     public void writeLog(RaftLog log, DirectoryState newState) throws IOException {
         lowerProgress(log);
@@ -140,7 +152,15 @@ public final class RaftDirectory {
         recordedConfiguration = best.configuration();
         state = classifyContent(best);
         RaftLog log = best.log();
-        return log.getLastEntry().equals(EntryId.NONE)
+        // A start without cluster.controllers made it current without any report, and its entries are Raft's own.
+        boolean startedAlone = log.snapshot().lastEntry().equals(EntryId.NONE)
+                && log.getVoters().size() == 1
+                && initialVoters.size() > 1
+                && log.entries().stream()
+                        .allMatch(entry ->
+                                entry.payload().length == 0 && entry.voters().isEmpty());
+        state = startedAlone ? DirectoryState.REPLACED : state;
+        return startedAlone || log.getLastEntry().equals(EntryId.NONE)
                 ? new RaftLog(log.term(), log.votedFor(), emptyLog.snapshot(), List.of())
                 : log;
     }
@@ -179,7 +199,7 @@ public final class RaftDirectory {
         return fileBytes;
     }
 
-    Path getPath() {
+    public Path getPath() {
         return directory;
     }
 

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The configuration of one Raft member.
  *
- * @param initialVoters the voters until the log names others. Their endpoints always override those in the log.
+ * @param initialVoters the voters until the log names others. See {@link VoterAddresses} for their endpoints.
  * @param rejoinTimeout how long an unverified directory waits for all other voters; negative for no timeout
  * @param snapshotInterval the most log entries between snapshots
  */

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a member that may have lost votes or entries from breaking Raft's assumptions.
@@ -74,8 +75,12 @@ final class VotingGate {
         if (timedOut
                 || isConfirmedNonVoter(reference)
                 || (!peersMissing
-                        && hasEnoughReports(ownStatus, reference.committedVoters())
+                        && (isVoterChangeCommitted(ownStatus, reference)
+                                || hasEnoughReports(ownStatus, reference.committedVoters()))
                         && hasEnoughReports(ownStatus, reference.latestVoters()))) {
+            if (!open && approved && !reference.lastEntry().equals(EntryId.NONE)) {
+                minimumTerm = Math.max(minimumTerm, reference.lastEntry().getNextEpochTerm());
+            }
             open = true;
             if (selectOthers(reference.latestVoters().stream()).size()
                     == reference.latestVoters().size()) {
@@ -93,6 +98,30 @@ final class VotingGate {
 
     List<NodeAddress> findCommittedVoters(MemberStatus ownStatus) {
         return selectMostAdvanced(ownStatus).committedVoters();
+    }
+
+    /** A member that was removed has entries, so only an empty log asks to be added. */
+    @Nullable
+    NodeAddress findLeaderToJoin(MemberStatus ownStatus) {
+        MemberStatus reference = selectMostAdvanced(ownStatus);
+        boolean configured = selectOthers(settings.initialVoters().stream()).size()
+                < settings.initialVoters().size();
+        if (!configured || !ownStatus.lastEntry().equals(EntryId.NONE) || !isConfirmedNonVoter(reference)) {
+            return null;
+        }
+        return reference.latestVoters().stream()
+                .filter(voter -> reference.equals(statuses.get(voter.name())))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /**
+     * Returns whether the log predates a recovery. It may then hold a snapshot, or entries with the same ids, that the
+     * recovered log contradicts, and Raft replaces neither.
+     */
+    boolean isLogSuperseded(MemberStatus ownStatus) {
+        return !ownStatus.lastEntry().equals(EntryId.NONE)
+                && minimumEntry.term() >= ownStatus.lastEntry().getNextEpochTerm();
     }
 
     long getId() {
@@ -124,6 +153,23 @@ final class VotingGate {
                                                         status.isCurrent() && status.term() == reference.term())
                                                 .count()
                                         > voters.size() / 2);
+    }
+
+    /** Applies Raft's commit rule, since a power loss can precede the snapshot that records a change of the voters. */
+    private boolean isVoterChangeCommitted(MemberStatus ownStatus, MemberStatus reference) {
+        long term = reference.lastEntry().term();
+        List<NodeAddress> voters = reference.latestVoters();
+        return voters.stream()
+                        .map(voter ->
+                                voter.name().equals(settings.localAddress().name())
+                                        ? ownStatus
+                                        : statuses.get(voter.name()))
+                        .filter(status -> status != null
+                                && status.term() == term
+                                && status.lastEntry().term() == term
+                                && status.latestVoters().equals(voters))
+                        .count()
+                > voters.size() / 2;
     }
 
     private boolean hasEnoughReports(MemberStatus ownStatus, List<NodeAddress> voters) {

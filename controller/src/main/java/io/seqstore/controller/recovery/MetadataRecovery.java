@@ -24,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class MetadataRecovery {
     private final MetadataLossReport report;
     private final UnmatchedWitnesses unmatchedWitnesses = new UnmatchedWitnesses();
     private @Nullable AcceptMetadataLoss acceptedLoss;
+    private @Nullable AcceptMetadataLoss lossWithSkippedTerms;
     private @Nullable String reportedText;
     private boolean previousRoundBlocked;
     private boolean roundRunning;
@@ -128,6 +130,10 @@ public final class MetadataRecovery {
         if (approval.readBoolean()) {
             acceptedLoss = new AcceptMetadataLoss(approval.readLong());
             updateWitnessedIndex();
+            if (!acceptedLoss.equals(lossWithSkippedTerms)) {
+                lossWithSkippedTerms = acceptedLoss;
+                raft.skipTerms();
+            }
         }
         return raft.approveRejoin(gateId).thenApply(_ -> new WireWriter(0));
     }
@@ -145,7 +151,8 @@ public final class MetadataRecovery {
             return;
         }
         roundRunning = true;
-        raft.fetchStatuses()
+        compareWithLog(witnesses.values())
+                .thenCompose(_ -> raft.fetchStatuses())
                 .thenComposeAsync(statuses -> examineStatuses(statuses, witnesses), loop)
                 .whenCompleteAsync(
                         (_, failure) -> {
@@ -153,6 +160,24 @@ public final class MetadataRecovery {
                             if (failure != null) {
                                 LOG.warn("cannot check the Raft log for lost entries: {}", failure.toString());
                             }
+                        },
+                        loop);
+    }
+
+    /** Before an election, the applied state is only that of the snapshot. */
+    private CompletableFuture<?> compareWithLog(Collection<ClusterWitness> witnesses) {
+        if (raft.hasLeader() || unmatchedWitnesses.hasCompared(witnesses)) {
+            return completedFuture(null);
+        }
+        return raft.readLog()
+                .handleAsync(
+                        (log, failure) -> {
+                            // A directory that is not open takes no part in an election.
+                            if (failure == null) {
+                                unmatchedWitnesses.compareWithLog(logReplayer.apply(log));
+                                updateWitnessedIndex();
+                            }
+                            return true;
                         },
                         loop);
     }

@@ -2,7 +2,10 @@ package io.seqstore.controller.recovery;
 
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.state.AppliedState;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -14,6 +17,9 @@ final class UnmatchedWitnesses {
     private static final long OVERDUE_MILLIS = 1_000;
 
     private record Report(ClusterWitness witness, long sinceMillis) {}
+
+    private final Set<ClusterWitness> comparedWitnesses = new HashSet<>();
+    private final Set<ClusterWitness> loggedWitnesses = new HashSet<>();
 
     private final Map<String, Report> reportsByNode = new TreeMap<>();
     private AppliedState state = AppliedState.INITIAL;
@@ -32,6 +38,8 @@ final class UnmatchedWitnesses {
 
     void applyState(AppliedState applied) {
         state = applied;
+        comparedWitnesses.clear();
+        loggedWitnesses.clear();
         reportsByNode.values().removeIf(report -> !applied.lacksChangesOf(report.witness));
     }
 
@@ -50,8 +58,27 @@ final class UnmatchedWitnesses {
         return witnesses;
     }
 
+    /** Returns whether {@link #compareWithLog} has seen each of {@code witnesses} since the last applied state. */
+    boolean hasCompared(Collection<ClusterWitness> witnesses) {
+        return comparedWitnesses.containsAll(witnesses);
+    }
+
+    /**
+     * Drops the Raft index of each witness that the whole log satisfies: Raft itself supports no less advanced log, and the index
+     * may belong to entries whose loss this log has accepted.
+     */
+    void compareWithLog(AppliedState replayed) {
+        for (Report report : reportsByNode.values()) {
+            comparedWitnesses.add(report.witness);
+            if (!replayed.lacksChangesOf(report.witness)) {
+                loggedWitnesses.add(report.witness);
+            }
+        }
+    }
+
     long getMaxRaftIndex() {
         return reportsByNode.values().stream()
+                .filter(report -> !loggedWitnesses.contains(report.witness))
                 .mapToLong(report -> report.witness.raftIndex())
                 .max()
                 .orElse(-1);

@@ -43,6 +43,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerCore {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerCore.class);
+    private static final long FOLLOWER_TIMEOUT_MILLIS = 500;
+    private static final long FOLLOWER_RETRY_MILLIS = 20;
     private static final int TICKS_PER_SECOND = (int) (1_000 / FailureDetector.TICK_MILLIS);
 
     private final ControllerPorts ports;
@@ -236,27 +238,46 @@ public final class ControllerCore {
         String addedAddress = payload.readOptionalString();
         String removedName = payload.readOptionalString();
         EntryConditions conditions = payload.hasRemaining() ? EntryConditions.readFrom(payload) : EntryConditions.NONE;
+        long deadlineMillis = ports.getMonotonicMillis() + FOLLOWER_TIMEOUT_MILLIS;
         return raft.fetchStatuses()
                 .thenComposeAsync(
                         statuses -> {
+                            MemberStatus ownStatus = statuses.get(nodeName);
+                            if (ownStatus == null) {
+                                throw Raft.createUnavailableError(nodeName, "its Raft status is unknown");
+                            }
+                            return findInactiveVoters(ownStatus, statuses, deadlineMillis);
+                        },
+                        loop)
+                .thenComposeAsync(
+                        inactiveVoters -> {
                             conditions.requireSatisfied(state.metadata());
-                            return changeVoters(addedAddress, removedName, statuses);
+                            return changeVoters(addedAddress, removedName, inactiveVoters);
                         },
                         loop);
     }
 
-    private CompletableFuture<WireWriter> changeVoters(
-            @Nullable String addedAddress, @Nullable String removedName, Map<String, MemberStatus> statuses) {
-        requireLeadership();
-        MemberStatus ownStatus = statuses.get(nodeName);
-        if (ownStatus == null) {
-            throw Raft.createUnavailableError(nodeName, "its Raft status is unknown");
-        }
-        List<String> inactiveVoters = ownStatus.latestVoters().stream()
+    /** Returns the voters that do not answer, or have not reached {@code ownStatus} by {@code deadlineMillis}. */
+    private CompletableFuture<List<String>> findInactiveVoters(
+            MemberStatus ownStatus, Map<String, MemberStatus> statuses, long deadlineMillis) {
+        List<String> names = ownStatus.latestVoters().stream()
                 .map(NodeAddress::name)
                 .filter(name ->
                         !statuses.containsKey(name) || !statuses.get(name).followsLeader(ownStatus))
                 .toList();
+        if (names.stream().noneMatch(statuses::containsKey) || deadlineMillis < 0) {
+            return CompletableFuture.completedFuture(names);
+        }
+        // The last round starts after the deadline, also if a silent voter has delayed this one.
+        long nextDeadlineMillis = ports.getMonotonicMillis() < deadlineMillis ? deadlineMillis : -1;
+        return CompletableFuture.completedFuture(raft)
+                .thenComposeAsync(Raft::fetchStatuses, retry -> loop.schedule(FOLLOWER_RETRY_MILLIS, retry))
+                .thenComposeAsync(newStatuses -> findInactiveVoters(ownStatus, newStatuses, nextDeadlineMillis), loop);
+    }
+
+    private CompletableFuture<WireWriter> changeVoters(
+            @Nullable String addedAddress, @Nullable String removedName, List<String> inactiveVoters) {
+        requireLeadership();
         Map<String, NodeAddress> voters = new TreeMap<>();
         Stream.concat(raft.getVoters().stream(), Stream.ofNullable(addedAddress).map(NodeAddress::parse))
                 .filter(voter -> !voter.name().equals(removedName))
@@ -324,9 +345,22 @@ public final class ControllerCore {
         if (++tickCount % TICKS_PER_SECOND == 0) {
             publisher.expirePolls(raft.getVoters(), ports.getMonotonicMillis());
             failureDetector.removeDepartedNodes(state.metadata());
+            requestAddition();
             if (leaderTerm > 0) {
                 proposeCommands(failureDetector.collectLogPositions());
             }
+        }
+    }
+
+    /** The leader refuses until this node has registered, so the request is repeated. */
+    private void requestAddition() {
+        NodeAddress leader = raft.getLeaderToJoin();
+        if (leader != null) {
+            network.request(
+                    leader,
+                    MessageTypes.CHANGE_VOTERS,
+                    ControllerMembership.encodeChange(network.getLocalAddress(), null),
+                    nodeTimeout);
         }
     }
 
@@ -339,6 +373,11 @@ public final class ControllerCore {
     private void followState(AppliedState applied) {
         ClusterMetadata previous = state.metadata();
         state = applied;
+        if (previous.getClusterUuid().isEmpty()
+                && !applied.metadata().getClusterUuid().isEmpty()) {
+            // Nodes of another cluster may already be connected, if this controller has formed one alone.
+            network.setClusterUuid(applied.metadata().getClusterUuid());
+        }
         recovery.recordAppliedState(applied);
         publisher.publishState(applied);
         commandQueue.followState(applied);

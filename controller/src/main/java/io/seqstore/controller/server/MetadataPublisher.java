@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.state.AppliedState;
@@ -120,6 +121,7 @@ public final class MetadataPublisher {
         boolean behind = open.poll.version() < state.metadata().getVersion();
         if (leaderTerm == 0
                 || state.metadata().getClusterUuid().isEmpty()
+                || isForeign(open.poll.witness())
                 || !(behind || open.poll.leaderTerm() < leaderTerm)) {
             return false;
         }
@@ -138,6 +140,12 @@ public final class MetadataPublisher {
                 .writeCollection(deltas, (delta, output) -> output.writeRawBytes(delta, 0, delta.length));
         open.response.complete(response);
         return true;
+    }
+
+    /** A poll can arrive before this controller has a cluster uuid, and its node would exit on a foreign checksum. */
+    private boolean isForeign(ClusterWitness witness) {
+        return witness.raftIndex() >= 0
+                && !witness.clusterUuid().equals(state.metadata().getClusterUuid());
     }
 
     private Collection<byte[]> getDeltasAfter(long version) {

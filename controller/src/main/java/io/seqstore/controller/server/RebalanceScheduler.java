@@ -1,9 +1,11 @@
 package io.seqstore.controller.server;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -62,6 +64,12 @@ public final class RebalanceScheduler {
 
     /** A node that resigns a primary or has a copy removed is slow or partly cut off, and gets no more work for now. */
     public void recordChanges(ClusterMetadata previous, MetadataDelta delta, long nowMillis) {
+        for (NodeMetadata node : delta.changedNodes()) {
+            NodeMetadata before = previous.findNode(node.name());
+            if (before != null && before.incarnation() != node.incarnation()) {
+                usageByNode.computeIfPresent(node.name(), (_, usage) -> usage.diskFailed() ? null : usage);
+            }
+        }
         for (ShardMetadata shard : delta.changedShards()) {
             ShardMetadata before = Objects.requireNonNullElse(previous.findShard(shard.shardId()), shard);
             for (AssignedCopy copy : before.assignedCopies()) {
@@ -88,15 +96,20 @@ public final class RebalanceScheduler {
         lastFaultMillisByNode.keySet().removeIf(nodeName -> metadata.findNode(nodeName) == null);
         writeRates.replaceAll((shardId, rate) -> rate * (1 - smoothing));
         Set<String> impairedNodes = impairedLinks.findResponsibleNodes(metadata);
+        boolean publishesFailure = FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
         for (NodeMetadata node : metadata.getNodes()) {
-            if (impairedNodes.contains(node.name()) != node.linksImpaired()) {
-                commands.add(new Command.SetLinksImpaired(node.name(), !node.linksImpaired()));
-            }
             NodeUsage usage = usageByNode.get(node.name());
+            // Below its feature level, a failed disk is published as the condition with the same effect on allocation.
+            boolean impaired = impairedNodes.contains(node.name())
+                    || (!publishesFailure && usage != null && usage.diskFailed() && !usage.atFloodStage());
+            if (impaired != node.linksImpaired()) {
+                commands.add(new Command.SetLinksImpaired(node.name(), impaired));
+            }
             if (usage != null && node.isLive()) {
                 usage.writeRates().forEach((shardId, rate) -> writeRates.merge(shardId, rate * smoothing, Double::sum));
-                if (classifyDisk(usage) != node.diskState()) {
-                    commands.add(new Command.SetDiskState(node.name(), classifyDisk(usage)));
+                DiskState diskState = classifyDisk(usage, publishesFailure);
+                if (diskState != node.diskState()) {
+                    commands.add(new Command.SetDiskState(node.name(), diskState));
                 }
             }
         }
@@ -123,9 +136,11 @@ public final class RebalanceScheduler {
         return !rebalanceDelay.isNegative() && Math.abs(nowMillis - changedAtMillis) >= rebalanceDelay.toMillis();
     }
 
-    private DiskState classifyDisk(NodeUsage usage) {
+    private DiskState classifyDisk(NodeUsage usage, boolean publishesFailure) {
         if (usage.atFloodStage()) {
             return DiskState.AT_FLOOD_STAGE;
+        } else if (usage.diskFailed() && publishesFailure) {
+            return DiskState.FAILED;
         } else if (usage.diskUsedFraction() > highWatermark) {
             return DiskState.ABOVE_HIGH_WATERMARK;
         }

@@ -49,11 +49,16 @@ final class StateApplier implements Raft.StateMachine {
         return state;
     }
 
-    /** An uncommitted cluster uuid can still be replaced. A node registers only after it has seen the committed one. */
+    /**
+     * An uncommitted cluster uuid can still be replaced. A node registers only after it has seen the committed one, and a sole
+     * voter commits what it writes.
+     */
     @Override
     public void verifyLog(RaftLog log) {
         ControllerState replayed = replayUntil(log, StateApplier::hasNodes);
-        if (hasNodes(replayed)) {
+        if (hasNodes(replayed)
+                || (log.getVoters().size() == 1
+                        && !replayed.getMetadata().getClusterUuid().isEmpty())) {
             clusterUuidListener.accept(replayed.getMetadata().getClusterUuid());
         }
     }

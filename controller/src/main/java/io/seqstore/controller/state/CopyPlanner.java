@@ -62,7 +62,7 @@ final class CopyPlanner {
             }
             if (sources.isEmpty()
                     || isStarted(shard, target)
-                    || getNode(target).linksImpaired()
+                    || getNode(target).isImpaired()
                     || !getNode(target).isLive()) {
                 updated = updated.withAssignedCopy(target.withReplacedCopyId(0));
             }
@@ -168,7 +168,7 @@ final class CopyPlanner {
 
     private boolean isReachable(ShardMetadata shard, AssignedCopy copy) {
         NodeMetadata node = getNode(copy);
-        boolean admissible = !node.linksImpaired() && !node.isAtFloodStage();
+        boolean admissible = !node.isImpaired() && !node.isAtFloodStage();
         return node.isReachable() && (admissible || shard.findInSyncCopy(node.name()) != null);
     }
 

@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /** Assigns incarnations, and detects empty and old disks from the log positions that nodes have reported. */
@@ -134,11 +135,24 @@ final class NodeRegistry {
         }
     }
 
-    /** Restarts the absences that begin after {@code nowMillis}, so that a clock that moved back delays no rebuild. */
-    void clampStateTimes(long nowMillis) {
+    /** Maps the time at which each absence of a node or copy began, after a jump of the clock. */
+    void adjustAbsences(LongUnaryOperator adjustment) {
         for (NodeMetadata node : editor.getMetadata().getNodes()) {
-            if (!node.isReachable() && node.stateSinceMillis() > nowMillis) {
-                editor.putNode(node.withState(node.state(), nowMillis));
+            long sinceMillis = adjustment.applyAsLong(node.stateSinceMillis());
+            if (!node.isReachable() && sinceMillis != node.stateSinceMillis()) {
+                editor.putNode(node.withState(node.state(), sinceMillis));
+            }
+        }
+        for (ShardMetadata shard : editor.getMetadata().getShards()) {
+            ShardMetadata updated = shard;
+            for (AssignedCopy copy : shard.assignedCopies()) {
+                if (copy.outOfSyncSinceMillis() != 0) {
+                    updated = updated.withAssignedCopy(copy.withSyncState(
+                            adjustment.applyAsLong(copy.outOfSyncSinceMillis()), copy.mayHaveMissedWrites()));
+                }
+            }
+            if (!updated.equals(shard)) {
+                editor.putShard(updated);
             }
         }
     }

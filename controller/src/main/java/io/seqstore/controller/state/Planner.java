@@ -18,6 +18,12 @@ public final class Planner {
     /** {@code results} has one element per command, and holds only if {@code change} takes effect. */
     public record Plan(List<CommandResult> results, StateChange change) {}
 
+    /**
+     * While a timeout runs, a plan is due at this interval. A gap of over two is a jump of the clock, or time in which no
+     * node could have returned, and does not count toward an absence.
+     */
+    private static final long TICK_INTERVAL_MILLIS = 180_000;
+
     private final PlacementRule placementRule;
     private MetadataEditor editor;
     private NodeRegistry nodes;
@@ -53,7 +59,10 @@ public final class Planner {
     /** Returns the time at which a timeout needs a plan, even without commands, or {@code Long.MAX_VALUE}. */
     public long computeNextDeadlineMillis(ControllerState state) {
         followState(state, null);
-        return shards.computeNextDeadlineMillis();
+        long deadlineMillis = shards.computeNextDeadlineMillis();
+        return deadlineMillis == PendingShard.NEVER
+                ? deadlineMillis
+                : Math.min(deadlineMillis, state.getTimeMillis() + TICK_INTERVAL_MILLIS);
     }
 
     /** {@code nowMillis} is the leader's clock; safety does not depend on it. */
@@ -61,8 +70,11 @@ public final class Planner {
         followState(state, null);
         cachedChecksum = OptionalLong.empty();
         boolean clockMovedBack = nowMillis < state.getTimeMillis();
+        long skippedMillis = nowMillis - state.getTimeMillis() - 2 * TICK_INTERVAL_MILLIS;
         if (clockMovedBack) {
-            nodes.clampStateTimes(nowMillis);
+            nodes.adjustAbsences(sinceMillis -> Math.min(sinceMillis, nowMillis));
+        } else if (skippedMillis > 0 && shards.computeNextDeadlineMillis() != PendingShard.NEVER) {
+            nodes.adjustAbsences(sinceMillis -> sinceMillis + skippedMillis);
         }
         List<CommandResult> results = new ArrayList<>(commands.size());
         for (Command command : commands) {
@@ -105,6 +117,7 @@ public final class Planner {
         switch (command) {
             case Command.RegisterNode register -> {
                 FeatureLevelPlanner.admitNode(editor, register.descriptor());
+                ConvertedIndexPlanner.markReleaseMappings(editor);
                 return nodes.registerNode(register, timeMillis);
             }
             case Command.InitializeCluster initialize -> {

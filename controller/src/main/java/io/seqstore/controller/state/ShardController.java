@@ -106,8 +106,11 @@ final class ShardController {
                 shard.assignedCopies().stream().allMatch(copy -> copy.replacedCopyId() == 0),
                 shard,
                 "is already relocating");
-        editor.putShard(copyPlanner.assignCopy(
-                shard, getLiveDataNode(command.targetNode()).name(), source.copyId()));
+        ShardMetadata updated = copyPlanner.assignCopy(
+                shard, getLiveDataNode(command.targetNode()).name(), source.copyId());
+        // The replacement of an extra copy is the first to go too, when an absent one returns.
+        editor.putShard(
+                updated.withAssignedCopy(updated.assignedCopies().getLast().withExtra(source.extra())));
     }
 
     void movePrimary(Command.MovePrimary command) {

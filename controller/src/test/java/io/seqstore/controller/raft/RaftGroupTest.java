@@ -1,6 +1,7 @@
 package io.seqstore.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -320,6 +322,173 @@ class RaftGroupTest {
         group.runFor(5_000);
         assertThat(operations).isEmpty();
         assertThat(follower.failure).hasMessage("diverged");
+    }
+
+    /** The parameter tells whether a node's witness keeps the member from electing itself. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasedVoterThatStartsAloneStopsAndRejoinsWithTheCorrectVoters(boolean witnessed) {
+        SimulatedGroup group = createGroup(1, 3);
+        List<NodeAddress> voters = group.configuredVoters;
+        String name = group.findFollowers().getFirst();
+        group.killMember(name, true);
+        group.getMachine(name).disk = new MemoryDisk();
+        group.configuredVoters = List.of(group.getMachine(name).address);
+        group.uncheckedNames.add(name);
+        group.isolateMembers(List.of(name));
+        group.startMember(name);
+        Member soleVoter = group.getMember(name);
+        soleVoter.raft.setWitnessedIndex(witnessed ? 2 : -1);
+        group.runFor(1_000);
+        group.blockedLinks.clear();
+        group.runFor(2_000);
+
+        assertThat(soleVoter.failure).hasMessageContaining("set cluster.controllers");
+
+        group.killMember(name, true);
+        group.configuredVoters = voters;
+        group.uncheckedNames.clear();
+        group.blockedLinks.add(group.findFollowers().getLast() + name);
+        group.startMember(name);
+        group.runFor(2_000);
+        assertThat(group.isCurrent(name))
+                .as("current before all voters have answered")
+                .isFalse();
+        group.blockedLinks.clear();
+        group.waitUntil(() -> group.isCurrent(name));
+        assertThat(group.getMember(name).raft.getVoters()).isEqualTo(voters);
+        group.killMember(group.waitForLeader().name, true);
+        group.commitEntry(8);
+    }
+
+    @Test
+    void soleVoterIgnoresTheRemovedLeaderOfAnEarlierTerm() {
+        SimulatedGroup group = createGroup(1, 3);
+        Member removed = group.waitForLeader();
+        String kept = group.findFollowers().getFirst();
+        removed.busyUntilMillis = group.nowMillis + 20_000;
+        group.isolateMembers(List.of(removed.name));
+        group.waitUntil(() -> group.findLeader() != removed);
+        List<NodeAddress> voters = group.configuredVoters.stream()
+                .filter(voter -> !voter.name().equals(removed.name))
+                .toList();
+        for (List<NodeAddress> remaining : List.of(voters, List.of(group.getMachine(kept).address))) {
+            while (!group.succeeds(group.waitForLeader().raft.setVoters(remaining))) {
+                group.runFor(100);
+            }
+        }
+        group.blockedLinks.clear();
+        group.runFor(30_000);
+
+        assertThat(group.getMember(kept).failure).isNull();
+        group.commitEntry(8);
+    }
+
+    @Test
+    void replacementOfALostVoterCatchesUpWithALongLogOverASlowLink() {
+        SimulatedGroup group = createGroup(1, 3);
+        group.snapshotInterval = RaftSettings.DEFAULT_SNAPSHOT_INTERVAL;
+        group.machines.keySet().forEach(name -> group.killMember(name, false));
+        group.machines.keySet().forEach(group::startMember);
+        while (group.getCommittedIndex() < 930) {
+            group.commitEntry(8);
+        }
+        group.killMember(group.findFollowers().getFirst(), true);
+        Member leader = group.waitForLeader();
+        long term = leader.leaderTerm;
+        group.startMember("d");
+        group.runFor(2_000);
+        group.maxDelayMillis = 80;
+        List<NodeAddress> voters = new ArrayList<>(group.configuredVoters);
+        voters.add(group.getMachine("d").address);
+
+        CompletableFuture<?> addition = leader.raft.setVoters(voters);
+        group.runFor(5_000);
+
+        assertThat(addition).isCompleted();
+        assertThat(leader.leaderTerm).isEqualTo(term);
+    }
+
+    @Test
+    void rebootedVotersDoNotWaitForOneWhoseRemovalIsInNoSnapshot() throws IOException {
+        SimulatedGroup group = createGroup(1, 3);
+        RaftLog log = group.join(group.waitForLeader().raft.readLog());
+        group.configuredVoters = group.configuredVoters.subList(0, 2);
+        List<RaftLog.Entry> entries = new ArrayList<>(log.entries());
+        entries.add(new RaftLog.Entry(log.term(), new byte[0], group.configuredVoters));
+        group.machines.keySet().forEach(group::losePower);
+        for (String name : List.of("a", "b")) {
+            var machine = group.getMachine(name);
+            new RaftDirectory(machine.disk, SimulatedGroup.DATA_DIRECTORY, machine.runtimeRecord, _ -> "")
+                    .writeLog(
+                            new RaftLog(log.term(), log.votedFor(), log.snapshot(), entries),
+                            DirectoryState.UNVERIFIED);
+            group.startMember(name);
+        }
+
+        group.runFor(5_000);
+
+        assertThat(group.findLeader()).isNotNull();
+    }
+
+    /** Expected to fail: known-3. */
+    @Test
+    void voterRestoredWithItsMemoryRollsNothingBack() throws IOException {
+        SimulatedGroup group = createGroup(1, 3);
+        Member leader = group.waitForLeader();
+        var restored = group.getMachine(group.findFollowers().getFirst());
+        String lagging = group.findFollowers().getLast();
+        RaftLog image = group.join(restored.member.raft.readLog());
+        group.isolateMembers(List.of(lagging));
+        IntStream.range(0, 3).forEach(_ -> group.commitEntry(8));
+        long committedIndex = group.getCommittedIndex();
+        List.of(leader.name, restored.address.name()).forEach(name -> group.killMember(name, false));
+        new RaftDirectory(restored.disk, SimulatedGroup.DATA_DIRECTORY, restored.runtimeRecord, _ -> "")
+                .writeLog(image, DirectoryState.CURRENT);
+        group.uncheckedNames.addAll(group.machines.keySet());
+        group.blockedLinks.clear();
+        group.startMember(restored.address.name());
+        group.runFor(10_000);
+
+        Member successor = group.findLeader();
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(successor == null || successor.appliedIndex > committedIndex)
+                        .isTrue());
+    }
+
+    /** Expected to fail: known-34. */
+    @Test
+    void oneLostAndOneRebootedVoterOfThreeKeepTheQuorum() {
+        SimulatedGroup group = createGroup(1, 3);
+        List.of("a", "b").forEach(group::losePower);
+        group.startMember("b");
+        group.runFor(60_000);
+
+        assertThrows(AssertionError.class, () -> assertThat(group.findLeader()).isNotNull());
+    }
+
+    /** Expected to fail: known-35. */
+    @Test
+    void corruptVoteOnMostVotersNeedsNoApproval() throws IOException {
+        SimulatedGroup group = createGroup(1, 3);
+        group.machines.keySet().forEach(group::losePower);
+        for (String name : List.of("a", "b")) {
+            var machine = group.getMachine(name);
+            var directory =
+                    new RaftDirectory(machine.disk, SimulatedGroup.DATA_DIRECTORY, machine.runtimeRecord, _ -> "");
+            RaftLog log = directory.readLog(group.configuredVoters);
+            directory.writeLog(log, directory.getState());
+            long frameOffset = directory.getFileBytes();
+            directory.appendChanges(
+                    new RaftLog(log.term() + 1, "a", log.snapshot(), log.entries()),
+                    log.entries().size());
+            machine.disk.corruptByte(directory.getPath().resolve("log"), frameOffset + 18);
+        }
+        group.machines.keySet().forEach(group::startMember);
+        group.runFor(60_000);
+
+        assertThrows(AssertionError.class, () -> assertThat(group.findLeader()).isNotNull());
     }
 
     private static SimulatedGroup createGroup(long seed, int voterCount) {

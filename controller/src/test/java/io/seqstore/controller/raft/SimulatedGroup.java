@@ -59,6 +59,9 @@ final class SimulatedGroup {
     /** Each is the sender's name followed by the receiver's. */
     final Set<String> blockedLinks = new HashSet<>();
 
+    /** The members that form a group of their own, to which the checks do not apply. */
+    final Set<String> uncheckedNames = new HashSet<>();
+
     List<NodeAddress> configuredVoters;
     int snapshotInterval = 16;
     int maxDelayMillis = 2;
@@ -357,7 +360,7 @@ final class SimulatedGroup {
         public void changeLeaderTerm(long term) {
             leaderTerm = term;
             verify(
-                    term == 0 || machine.member != this || leadersByTerm.putIfAbsent(term, name) == null,
+                    term == 0 || !isChecked() || leadersByTerm.putIfAbsent(term, name) == null,
                     name + " is the second leader of term=" + term);
         }
 
@@ -376,8 +379,12 @@ final class SimulatedGroup {
             appliedIndex = index;
             checksum = newChecksum;
             verify(
-                    machine.member != this || checksumsByIndex.computeIfAbsent(index, _ -> checksum) == checksum,
+                    !isChecked() || checksumsByIndex.computeIfAbsent(index, _ -> checksum) == checksum,
                     name + " has another state at index=" + index);
+        }
+
+        private boolean isChecked() {
+            return machine.member == this && !uncheckedNames.contains(name);
         }
 
         private long getBusyMillis() {

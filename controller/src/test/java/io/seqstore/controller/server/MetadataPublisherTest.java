@@ -34,6 +34,24 @@ class MetadataPublisherTest {
     }
 
     @Test
+    void pollOfAnotherClusterIsNotAnswered() {
+        var publisher = new MetadataPublisher(Long.MAX_VALUE);
+        var foreignPoll = publisher.handlePoll(
+                NodeAddress.parse("a@a.invalid:1"), new MetadataPoll(new ClusterWitness("other", 1, 7, 2), 1, 0), 0);
+        var newPoll = publisher.handlePoll(
+                NodeAddress.parse("b@b.invalid:1"), new MetadataPoll(ClusterWitness.NONE, 0, 0), 0);
+        ControllerState state = ControllerState.EMPTY.applyChange(new Planner(PlacementRule.DEFAULT)
+                .planChange(ControllerState.EMPTY, 0, List.of(new Command.InitializeCluster("uuid")))
+                .change());
+
+        publisher.setLeaderTerm(1);
+        publisher.publishState(new AppliedState(1, state, null));
+
+        assertThat(foreignPoll).isNotDone();
+        assertThat(newPoll).isCompleted();
+    }
+
+    @Test
     void limitsTheBytesOfSnapshotsInFlight() {
         var publisher = new MetadataPublisher(150_000);
         List<Command> commands = List.of(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
@@ -11,13 +12,18 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
+import io.seqstore.controller.protocol.NodeUsage;
+import io.seqstore.controller.server.RebalanceScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerStateMachineTest {
     private static final long DELAYED_TIMEOUT_MILLIS = 600_000;
@@ -250,6 +256,78 @@ class ControllerStateMachineTest {
     }
 
     @Test
+    void jumpOfTheClockDoesNotShortenTheRetentionPeriod() {
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.settleShards();
+        cluster.advanceTime(Duration.ofHours(6).toMillis());
+        cluster.settleShards();
+
+        cluster.moveClock(Duration.ofDays(2).toMillis());
+        cluster.advanceTime(Duration.ofHours(5).toMillis());
+
+        assertThat(getAssignedNodes()).contains(primary);
+        assertThat(getShard().findAssignedCopy(primary).outOfSyncSinceMillis())
+                .isEqualTo(cluster.getMetadata().getNode(primary).stateSinceMillis());
+        cluster.advanceTime(Duration.ofHours(1).toMillis());
+        assertThat(getAssignedNodes()).doesNotContain(primary);
+    }
+
+    @Test
+    void shardThatRefusesWritesGetsAnExtraCopyBesideOneOnAFailedDisk() {
+        failDisk(replicas.getFirst());
+        cluster.setNodeState(NodeState.ABSENT, List.of(replicas.getLast()));
+        cluster.settleShards();
+
+        cluster.advanceTime(CopyPlanner.UNWRITABLE_DELAY_MILLIS);
+        cluster.settleShards();
+
+        assertThat(ClusterHealth.refusesWrites(cluster.getMetadata(), getShard()))
+                .isFalse();
+        cluster.advanceTime(Duration.ofMinutes(10).toMillis());
+        cluster.settleShards();
+        assertThat(getShard().inSyncCopies()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void drainEndsAndNewIndexStartsBesideAFailedDisk(boolean drainsFailedNode) {
+        failDisk(replicas.getFirst());
+        String drained = drainsFailedNode ? replicas.getFirst() : replicas.getLast();
+
+        cluster.applyCommand(new Command.SetDraining(drained, true));
+        cluster.settleShards();
+        cluster.rebalanceShards(Map.of());
+        cluster.advanceTime(Duration.ofMinutes(10).toMillis());
+        cluster.settleShards();
+        cluster.rebalanceShards(Map.of());
+        cluster.createIndex("created-later", 12);
+        cluster.settleShards();
+
+        assertThat(getAssignedNodes()).doesNotContain(drained);
+        assertThat(ClusterHealth.ofCluster(cluster.getMetadata()).status()).isEqualTo(ClusterHealth.Status.GREEN);
+    }
+
+    @Test
+    void drainDuringARestartKeepsTheCopiesOfOtherNodes() {
+        cluster.setNodeState(NodeState.ABSENT, List.of(replicas.getFirst()));
+        cluster.settleShards();
+        cluster.applyCommand(new Command.SetDraining(replicas.getLast(), true));
+        cluster.rebalanceShards(Map.of());
+        List<String> targets = getAssignedNodes().stream()
+                .filter(name -> !holders.contains(name))
+                .toList();
+        // Without a mark, the copy on the node with the most copies is the surplus one.
+        targets.forEach(name -> cluster.applyCommand(new Command.SetLinksImpaired(name, true)));
+        cluster.createIndex("created-later", 12);
+        targets.forEach(name -> cluster.applyCommand(new Command.SetLinksImpaired(name, false)));
+
+        cluster.restartNode(replicas.getFirst(), "disk", 0);
+        cluster.settleShards();
+
+        assertThat(getAssignedNodes()).containsExactlyInAnyOrder(primary, replicas.getFirst(), targets.getFirst());
+    }
+
+    @Test
     void moveDuringARestartDropsTheCopyThatItNames() {
         String target = IntStream.range(0, 6)
                 .mapToObj(number -> "n" + number)
@@ -359,5 +437,18 @@ class ControllerStateMachineTest {
     private void requestInSyncSet(long term, long inSyncVersion, List<InSyncCopy> members) {
         cluster.applyCommand(new Command.ChangeInSyncSet(
                 new InSyncRequest(getShard().shardId(), term, inSyncVersion, members, null)));
+    }
+
+    private void failDisk(String nodeName) {
+        cluster.failDisk(nodeName);
+        var scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        scheduler.recordUsage(
+                nodeName,
+                NodeUsage.readFrom(new NodeUsage(0, false, Map.of(), Set.of(), true)
+                        .encode()
+                        .toReader()));
+        cluster.applyCommands(scheduler.planRound(cluster.getMetadata(), 0));
+        cluster.applyCommand(cluster.createReport(getShard(), nodeName, false, -1));
+        cluster.settleShards();
     }
 }

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 /** A state machine with idealized nodes, which answer every metadata change at once and as the protocol requires. */
 final class ModelCluster {
     private final Set<Command> sentReports = new HashSet<>();
+    private final Set<String> failedDiskNodes = new HashSet<>();
     private final Planner planner = new Planner(PlacementRule.DEFAULT);
     private ControllerState state = ControllerState.EMPTY;
     private BiConsumer<Long, List<? extends Command>> entryListener = (timeMillis, commands) -> {};
@@ -101,8 +102,19 @@ final class ModelCluster {
         return result.value();
     }
 
-    /** Like the leader, it appends an entry only if the state machine has a deadline that is due. */
+    /** Like the leader, it appends an entry at each deadline of the state machine. */
     void advanceTime(long millis) {
+        long endMillis = nowMillis + millis;
+        for (long dueMillis = planner.computeNextDeadlineMillis(state);
+                dueMillis < endMillis && dueMillis > nowMillis;
+                dueMillis = planner.computeNextDeadlineMillis(state)) {
+            moveClock(dueMillis - nowMillis);
+        }
+        moveClock(endMillis - nowMillis);
+    }
+
+    /** Changes the time in one step, as after a wrong clock or an outage of the controllers. */
+    void moveClock(long millis) {
         nowMillis += millis;
         if (planner.computeNextDeadlineMillis(state) <= nowMillis || millis < 0) {
             applyCommand(new Command.Tick());
@@ -125,6 +137,11 @@ final class ModelCluster {
         long previousIncarnation = node == null ? 0 : node.incarnation();
         return new Command.RegisterNode(
                 descriptor, previousIncarnation, ++lastUniqueId, diskId, previousIncarnation, logPosition);
+    }
+
+    /** The node stays live, but none of its copies reports or catches up. */
+    void failDisk(String name) {
+        failedDiskNodes.add(name);
     }
 
     void restartNode(String name, String diskId, long logPosition) {
@@ -189,7 +206,9 @@ final class ModelCluster {
     private Stream<Command> computeResponses(ShardMetadata shard) {
         ClusterMetadata metadata = getMetadata();
         Stream<AssignedCopy> copies = shard.assignedCopies().stream()
-                .filter(copy -> metadata.getNode(copy.nodeName()).isLive() && !copy.failed());
+                .filter(copy -> metadata.getNode(copy.nodeName()).isLive()
+                        && !copy.failed()
+                        && !failedDiskNodes.contains(copy.nodeName()));
         if (shard.primaryNode() == null) {
             return copies.map(copy -> createReport(shard, copy.nodeName(), true, -1))
                     .filter(sentReports::add);

@@ -163,6 +163,10 @@ public final class ShardRuntime implements Closeable {
         });
         controller.setWriteCounters(this::collectWriteCounters);
         controller.setFloodStage(pressure::isAtFloodStage);
+        LogStallDetector logStallDetector = new LogStallDetector();
+        controller.setDiskFailed(() -> storage.hasIoFailure()
+                || logStallDetector.isStalled(
+                        storage.getDurablePosition(), storage.getAppendedPosition(), ShardLoop.getMonotonicMillis()));
         controller.setImpairedPeers(conditionMonitor::getImpairedPeers);
         LoopStallDetector stallDetector = new LoopStallDetector(allLoops.size(), ShardLoop::getMonotonicMillis);
         for (ShardLoop loop : allLoops) {

@@ -1,6 +1,7 @@
 package io.seqstore.replication.copy;
 
 import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,11 @@ public final class AbsenceTimer {
     AbsenceTimer(HostContext host, ShardMetadata shard) {
         this.host = host;
         long wallClockMillis = host.getPorts().clock().getWallClockMillis();
+        NodeMetadata node = host.getMetadata().findNode(host.getConfig().nodeName());
+        if (node != null) {
+            // The controller's time of this registration bounds a local clock that is ahead.
+            wallClockMillis = Math.min(wallClockMillis, node.stateSinceMillis() + host.getNowMillis());
+        }
         for (AssignedCopy copy : shard.assignedCopies()) {
             long elapsedMillis = Math.max(0, wallClockMillis - copy.outOfSyncSinceMillis());
             startMillis.put(Absence.of(copy), host.getNowMillis() - elapsedMillis);

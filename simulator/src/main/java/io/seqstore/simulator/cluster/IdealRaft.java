@@ -7,6 +7,7 @@ import io.seqstore.controller.raft.RaftLog;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A log that commits entries in one order, or not at all while there is no quorum. It sends no message and never fails. */
 final class IdealRaft implements Raft {
@@ -117,4 +118,13 @@ final class IdealRaft implements Raft {
         });
         return result;
     }
+
+    @Override
+    public @Nullable NodeAddress getLeaderToJoin() {
+        return null;
+    }
+
+    /** The ideal log has no member that could return with a lost one. */
+    @Override
+    public void skipTerms() {}
 }

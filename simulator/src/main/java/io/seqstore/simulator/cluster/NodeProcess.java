@@ -156,11 +156,12 @@ public final class NodeProcess {
     void reportDiskState(DiskState state) {
         controlPorts.setDiskUsedFraction(
                 switch (state) {
-                    case NORMAL -> 0;
+                    case NORMAL, FAILED -> 0;
                     case ABOVE_LOW_WATERMARK -> 0.87;
                     case ABOVE_HIGH_WATERMARK, AT_FLOOD_STAGE -> 0.99;
                 });
         controlClient.getClient().setFloodStage(() -> state == DiskState.AT_FLOOD_STAGE);
+        controlClient.getClient().setDiskFailed(() -> state == DiskState.FAILED);
         controlClient.getClient().requestUsageReport();
     }
 

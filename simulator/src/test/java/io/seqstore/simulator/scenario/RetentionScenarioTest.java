@@ -47,6 +47,20 @@ class RetentionScenarioTest extends Scenario {
     }
 
     @Test
+    void clockThatIsAheadWhenACopyOpensDoesNotEndTheWindow() {
+        overwriteWithoutReplicaA();
+        for (SimulatedNode node : List.of(primary, replicaB)) {
+            node.cutPower();
+            node.setClockOffsetMillis(10 * RETENTION_MILLIS);
+            node.startProcess();
+        }
+        compactAfter(RETENTION_MILLIS / 2);
+        replicaA.startProcess();
+        assertSeqNoOnAllCopies("a", MISSED_COUNT);
+        assertThat(getStatus(replicaA).recovery().mode()).isEqualTo(RecoveryStatus.Mode.OPERATIONS);
+    }
+
+    @Test
     void appendOnlyHistoryReplaysAfterTheWindow() {
         stopAndAwaitRemoval(replicaA);
         awaitResult(sendWrite(Collections.nCopies(MISSED_COUNT, WriteItem.GENERATED)));

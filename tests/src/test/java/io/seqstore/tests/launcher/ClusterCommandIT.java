@@ -11,6 +11,7 @@ import io.seqstore.common.Json;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.http.JsonClient;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,12 +24,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs {@code seqstore cluster} as a user does, each command in its own process. */
 class ClusterCommandIT {
     @TempDir
-    Path directory;
+    Path root;
+
+    private Path directory;
 
     private PortReservation ports;
 
     @BeforeEach
     void reservePorts() throws Exception {
+        directory = root.resolve("cluster");
         ports = PortReservation.reserve(ClusterOptions.getPortCount(3, false));
     }
 
@@ -65,6 +69,28 @@ class ClusterCommandIT {
         assertThat(readNode(0)).isEqualTo(runningNode);
         assertThat(runCommand(1, "start", "--nodes=5")).contains("--nodes=5 differs from 3");
         assertThat(runCommand(0, "stop")).doesNotContain("running");
+    }
+
+    @Test
+    void keepsNoRuntimeRecordInItsDirectoryAndStopsAfterARename() throws Exception {
+        runCommand(0, "start", "--nodes=1", "--base-port=" + ports.getBasePort(), "--heap=256m");
+        ProcessHandle process =
+                ProcessHandle.of(readNode(0).path("pid").asLong()).orElseThrow();
+        try {
+            // A restored image of the directory would bring back the records that vouch for it.
+            assertThat(FileUtils.listFiles(directory.toFile(), null, true))
+                    .map(File::getName)
+                    .contains("cluster.witness")
+                    .noneMatch(name -> name.startsWith("log.position-"));
+            directory = Files.move(directory, root.resolve("renamed"));
+
+            runCommand(0, "stop");
+
+            // A process that has exited has no command line, also before its parent collects it.
+            assertThat(process.info().commandLine().orElse("")).doesNotContain("io.seqstore.cli.Main");
+        } finally {
+            process.destroyForcibly();
+        }
     }
 
     @Test

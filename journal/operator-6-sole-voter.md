@@ -1,0 +1,15 @@
+# operator-6: One start without `cluster.controllers` made a permanent sole voter
+
+**Found by** the independent test of the operator tools. After a disk replacement, the cluster passed through 14 Raft terms per second.
+
+**Cause.** The empty log got the voters `[self]` and became current without any report. It then accepted the real leader's entries, which
+name no voters: its own first entry even had the same term and index. So it held the cluster's metadata, and elected itself.
+
+**Fix.** A sole voter follows nobody. It drops every Raft message, and exits on one from a leader, unless the term precedes its snapshot, as
+that of a removed leader does. With the corrected list, a sole log without metadata counts as an erased directory.
+
+**Not changed.** If the node forms a cluster of its own first, its directory is a foreign one, which the others refuse. A log that 0.2.0 has
+already mixed ends its node at the leader's first message, and must be erased.
+
+**Test.** `RaftGroupTest.erasedVoterThatStartsAloneStopsAndRejoinsWithTheCorrectVoters` and
+`soleVoterIgnoresTheRemovedLeaderOfAnEarlierTerm`.

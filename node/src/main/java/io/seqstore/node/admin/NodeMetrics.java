@@ -67,9 +67,9 @@ public final class NodeMetrics implements MultiCollector {
                                 .count()),
                 createGauge(
                         "checkpoint_lag_operations",
-                        "Largest distance from a copy's global checkpoint to its highest sequence number",
+                        "Largest number of operations above a copy's global checkpoint",
                         statuses.stream()
-                                .mapToLong(status -> status.maxSeqNo() - status.globalCheckpoint())
+                                .mapToLong(status -> status.countOperationsAbove(status.globalCheckpoint()))
                                 .max()
                                 .orElse(0)),
                 createGauge("gaps", "Missing ranges of sequence numbers", sumValues(statuses, CopyStatus::gapCount)),

@@ -36,6 +36,10 @@ public final class CopyLog {
     private RangeSet heldSlots = new RangeSet();
     private RangeSet confirmedSlots = new RangeSet();
     private RangeSet durableSlots = new RangeSet();
+
+/** For statistics only: the slots above the retention floor that were voided since the store was loaded. */
+private RangeSet voidedSlots = new RangeSet();
+
     private long historyId;
     private long term;
     private long reconciledTerm;
@@ -81,7 +85,8 @@ public final class CopyLog {
         pendingSyncs.clear();
         tail = new BatchTail();
         tailIndex = new TailIndex(List.of());
-        heldSlots = new RangeSet();
+        voidedSlots = new RangeSet();
+heldSlots = new RangeSet();
         store.getTailBatches().forEach(this::holdBatch);
         resetLocalCheckpoint();
     }
@@ -163,7 +168,8 @@ public final class CopyLog {
         if (firstSeqNo > toSeqNo) {
             return 0;
         }
-        long rolledBackCount = heldSlots.findOverlap(firstSeqNo, toSeqNo).countMembers();
+        voidedSlots.addRange(firstSeqNo, toSeqNo);
+long rolledBackCount = heldSlots.findOverlap(firstSeqNo, toSeqNo).countMembers();
         if (rolledBackCount > 0) {
             tail.removeRange(firstSeqNo, toSeqNo);
             heldSlots.removeRange(firstSeqNo, toSeqNo);
@@ -197,7 +203,9 @@ public final class CopyLog {
     public void setRetentionFloor(long newRetentionFloor) {
         stateChanged |= newRetentionFloor != retentionFloor;
         retentionFloor = newRetentionFloor;
-    }
+if (!voidedSlots.isEmpty()) { voidedSlots.removeRange(0, Math.min(retentionFloor, globalCheckpoint)); } }
+
+public RangeSet getVoidedSlots() { return RangeSet.copyOf(voidedSlots); }
 
     /** Returns whether anything of this copy became durable. */
     public boolean onLogDurable(long position) {

@@ -1,4 +1,5 @@
 package io.seqstore.replication.port;
+import io.seqstore.common.RangeSet;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inSync whether the copy is in the in-sync set in its present incarnation
  * @param gapCount the number of missing ranges between the local checkpoint and the highest durable slot
+ * @param voidedSlots the slots above the retention floor that the copy has voided since it was opened
  */
 public record CopyStatus(
         ShardId shardId,
@@ -24,7 +26,12 @@ public record CopyStatus(
         long retentionFloor,
         int gapCount,
         @Nullable RecoveryStatus recovery,
-        @Nullable String failure) {
+        @Nullable String failure, RangeSet voidedSlots) {
+/** Returns the number of slots above {@code seqNo}, without the voids of promotions. */
+public long countOperationsAbove(long seqNo) {
+return seqNo >= maxSeqNo ? 0 : maxSeqNo - seqNo - voidedSlots.findOverlap(seqNo + 1, maxSeqNo).countMembers();
+}
+
     public static CopyStatus readFrom(WireReader reader) {
         return reader.readRecord(CopyStatus::readFields);
     }
@@ -43,7 +50,7 @@ public record CopyStatus(
                 reader.readSignedVarLong(),
                 reader.readVarInt(),
                 reader.readBoolean() ? RecoveryStatus.readFrom(reader) : null,
-                reader.readOptionalString());
+                reader.readOptionalString(), reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet());
     }
 
     public void writeTo(WireWriter writer) {
@@ -59,6 +66,6 @@ public record CopyStatus(
         if (recovery != null) {
             recovery.writeTo(writer);
         }
-        writer.writeOptionalString(failure);
+        writer.writeOptionalString(failure); voidedSlots.writeTo(writer);
     }
 }

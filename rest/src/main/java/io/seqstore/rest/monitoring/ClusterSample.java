@@ -1,4 +1,5 @@
 package io.seqstore.rest.monitoring;
+import java.util.stream.Stream;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -37,7 +38,12 @@ final class ClusterSample {
     private final List<CopyStatistics> copies;
     private final long timeMillis;
     private final Map<ShardId, CopyStatistics> primaries = new HashMap<>();
-    private final Map<ShardId, Integer> reportedCopyCounts = new HashMap<>();
+    private final Map<CopyKey, CopyStatus> statuses = new HashMap<>();
+
+/** The lag of each assigned copy that did not report. Such a copy holds the retention floor of its primary. */
+private final Map<CopyKey, Long> silentCopyLags = new HashMap<>();
+
+private record CopyKey(ShardId shardId, String nodeName) {}
 
     ClusterSample(ClusterMetadata metadata, List<CopyStatistics> copies, long timeMillis) {
         this.metadata = metadata;
@@ -46,7 +52,10 @@ final class ClusterSample {
         copies.stream()
                 .filter(copy -> copy.status().primary())
                 .forEach(copy -> primaries.put(copy.status().shardId(), copy));
-        copies.forEach(copy -> reportedCopyCounts.merge(copy.status().shardId(), 1, Integer::sum));
+        copies.forEach(copy -> statuses.put(new CopyKey(copy.status().shardId(), copy.nodeName()), copy.status()));
+primaries.forEach((shardId, primary) -> metadata.getShard(shardId).assignedCopies().stream()
+.map(copy -> new CopyKey(shardId, copy.nodeName())).filter(key -> !statuses.containsKey(key))
+.forEach(key -> silentCopyLags.put(key, primary.status().countOperationsAbove(primary.status().retentionFloor()))));
     }
 
     long getTimeMillis() {
@@ -61,9 +70,9 @@ final class ClusterSample {
                 .put("copies", health.activeShards() + health.initializingShards() + health.unassignedShards());
         overview.put("feature_level", FeatureLevels.getClusterLevel(metadata))
                 .put("finalizable_level", FeatureLevels.getFinalizableLevel(metadata));
-        addTotals(overview, copies, previous);
+        addTotals(overview, copies, previous, false, silentCopyLags.values());
         addUncountedShards(overview, metadata.getShards());
-        addUnhealthyShards(overview.putArray("unhealthy_shards"));
+        addUnhealthyShards(overview.putArray("unhealthy_shards"), overview.putArray("unhealthy_shard_groups"));
         addNodes(overview.putArray("nodes"), previous);
         addIndices(overview.putArray("indices"), previous);
         long oldestEndMillis = FaultPoints.getWallClockMillis() - FINISHED_RECOVERY_AGE.toMillis();
@@ -79,15 +88,20 @@ final class ClusterSample {
         return overview;
     }
 
-    private void addUnhealthyShards(ArrayNode output) {
+    /** The first shards are listed with their copies, and the others in groups with the same explanation. */
+private void addUnhealthyShards(ArrayNode output, ArrayNode groups) {
         Function<ShardMetadata, ClusterHealth.Status> getStatus =
                 shard -> ClusterHealth.ofShard(metadata, shard).status();
         List<ShardMetadata> shards = metadata.getShards().stream()
                 .filter(shard -> getStatus.apply(shard) != ClusterHealth.Status.GREEN)
                 .sorted(Comparator.comparing(getStatus).reversed())
-                .limit(MAX_LISTED_ROWS)
                 .toList();
-        for (ShardMetadata shard : shards) {
+Map<List<String>, ArrayNode> namesByProblem = new HashMap<>();
+shards.stream().skip(MAX_LISTED_ROWS).forEach(shard -> namesByProblem.computeIfAbsent(
+List.of(formatConstant(getStatus.apply(shard)), AllocationExplainer.explainShard(metadata, shard)),
+problem -> groups.addObject().put("status", problem.getFirst()).put("explanation", problem.getLast()).putArray("shards"))
+.add(metadata.describeShard(shard.shardId())));
+for (ShardMetadata shard : shards.subList(0, Math.min(shards.size(), MAX_LISTED_ROWS))) {
             ArrayNode unstartedCopies = output.addObject()
                     .put("shard", metadata.describeShard(shard.shardId()))
                     .put("status", formatConstant(getStatus.apply(shard)))
@@ -136,7 +150,8 @@ final class ClusterSample {
     private void addNodes(ArrayNode output, ClusterSample previous) {
         Map<String, List<CopyStatistics>> copiesByNode =
                 copies.stream().collect(Collectors.groupingBy(CopyStatistics::nodeName));
-        for (NodeMetadata node : metadata.getNodes()) {
+        Map<String, List<Long>> silentLags = groupSilentCopyLags(CopyKey::nodeName);
+for (NodeMetadata node : metadata.getNodes()) {
             List<CopyStatistics> nodeCopies = copiesByNode.getOrDefault(node.name(), List.of());
             boolean recovering = node.isLive()
                     && nodeCopies.stream().anyMatch(copy -> !copy.status().inSync());
@@ -153,28 +168,29 @@ final class ClusterSample {
                     recovering
                             ? "recovering"
                             : node.isLive() && node.draining() ? "draining" : formatConstant(node.state()));
-            addTotals(row.put("disk", formatConstant(node.diskState())), nodeCopies, previous);
+            addTotals(row.put("disk", formatConstant(node.diskState())), nodeCopies, previous, true, silentLags.getOrDefault(node.name(), List.of()));
         }
     }
 
     private void addIndices(ArrayNode output, ClusterSample previous) {
         Map<Long, List<CopyStatistics>> copiesByIndex = copies.stream()
                 .collect(Collectors.groupingBy(copy -> copy.status().shardId().indexId()));
-        for (IndexMetadata index : metadata.getIndices()) {
+        Map<Long, List<Long>> silentLags = groupSilentCopyLags(key -> key.shardId.indexId());
+for (IndexMetadata index : metadata.getIndices()) {
             ObjectNode row = output.addObject().put("name", index.name());
-            addTotals(row, copiesByIndex.getOrDefault(index.indexId(), List.of()), previous);
+            addTotals(row, copiesByIndex.getOrDefault(index.indexId(), List.of()), previous, false, silentLags.getOrDefault(index.indexId(), List.of()));
             addUncountedShards(row, metadata.getShards(index));
-            ArrayNode statuses = row.putArray("shards");
-            metadata.getShards(index)
-                    .forEach(shard -> statuses.add(formatConstant(
+            ArrayNode shardStatuses = row.putArray("shards"); metadata.getShards(index).forEach(shard -> shardStatuses.add(formatConstant(
                             ClusterHealth.ofShard(metadata, shard).status())));
         }
     }
 
-    private void addTotals(ObjectNode output, List<CopyStatistics> group, ClusterSample previous) {
-        long writeCount = group.stream()
-                .mapToLong(copy -> previous.countLaterWrites(copy.status()))
-                .sum();
+    private <K> Map<K, List<Long>> groupSilentCopyLags(Function<CopyKey, K> classifier) {
+return silentCopyLags.keySet().stream().collect(Collectors.groupingBy(classifier, Collectors.mapping(silentCopyLags::get, Collectors.toList())));
+}
+
+private void addTotals(ObjectNode output, List<CopyStatistics> group, ClusterSample previous, boolean countsReplicaWrites, Collection<Long> silentLags) {
+long writeCount = group.stream().filter(copy -> countsReplicaWrites || copy.status().primary()).mapToLong(previous::countLaterWrites).sum();
         output.put("writes_per_second", 1000 * writeCount / Math.max(1, timeMillis - previous.timeMillis));
         output.put(
                 "documents",
@@ -187,31 +203,22 @@ final class ClusterSample {
                 group.stream().mapToLong(CopyStatistics::storeBytes).sum());
         output.put(
                 "checkpoint_lag",
-                group.stream()
-                        .mapToLong(copy -> computeLag(copy.status()))
+                Stream.concat(group.stream().map(copy -> computeLag(copy.status())), silentLags.stream()).mapToLong(Long::longValue)
                         .max()
                         .orElse(0));
     }
 
-    /** A primary also stands for its silent copies, which hold the retention floor at the position that they reached. */
     private long computeLag(CopyStatus copy) {
-        CopyStatistics primary = primaries.get(copy.shardId());
-        if (!copy.inSync() && primary != null) {
-            return Math.max(0, primary.status().maxSeqNo() - copy.localCheckpoint());
-        }
-        boolean hasSilentCopy = copy.primary()
-                && reportedCopyCounts.getOrDefault(copy.shardId(), 0)
-                        < metadata.getShard(copy.shardId()).assignedCopies().size();
-        return copy.maxSeqNo() - (hasSilentCopy ? copy.retentionFloor() : copy.globalCheckpoint());
-    }
+CopyStatistics primary = primaries.get(copy.shardId());
+return !copy.inSync() && primary != null ? primary.status().countOperationsAbove(copy.localCheckpoint()) : copy.countOperationsAbove(copy.globalCheckpoint());
+}
 
-    /** Returns 0 across a promotion, whose voids would count as writes. */
-    private long countLaterWrites(CopyStatus later) {
-        CopyStatistics earlier = primaries.get(later.shardId());
-        return later.primary() && earlier != null && earlier.status().term() == later.term()
-                ? later.maxSeqNo() - earlier.status().maxSeqNo()
-                : 0;
-    }
+/** Returns 0 across a promotion or a catch-up, whose voids would count as writes. */
+private long countLaterWrites(CopyStatistics copy) {
+CopyStatus later = copy.status();
+CopyStatus earlier = statuses.get(new CopyKey(later.shardId(), copy.nodeName()));
+return earlier != null && earlier.inSync() && earlier.term() == later.term() ? later.countOperationsAbove(earlier.maxSeqNo()) : 0;
+}
 
     private ObjectNode renderRecovery(CopyStatistics copy, RecoveryStatus recovery) {
         CopyStatus status = copy.status();

@@ -39,24 +39,25 @@ export function updateText(id, text) {
 }
 
 /**
- * A double cannot hold every integer of a log line, such as a 64-bit trace id.
+ * A double cannot hold every number of a log line, such as a 64-bit trace id or a time in nanoseconds.
  * @param {string} key @param {any} value @param {{source?: string}} [context] @returns {any}
  */
-function keepNumberText(key, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) && context ? JSON.rawJSON(context.source) : value;
+export function keepNumberText(key, value, context) {
+  return typeof value === "number" && context && context.source !== String(value) ? JSON.rawJSON(context.source) : value;
 }
 
 /**
  * Throws an error that names the cause unless a successful response arrives within `timeoutMillis`.
- * @param {string} path @param {number} timeoutMillis @param {object} [body] @returns {Promise<any>}
+ * @param {string} path @param {number} timeoutMillis @param {object} [body]
+ * @param {typeof keepNumberText} [reviver] @returns {Promise<any>}
  */
-export async function fetchJson(path, timeoutMillis, body) {
+export async function fetchJson(path, timeoutMillis, body, reviver) {
   const options = body ? { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) } : {};
   let response;
   let result;
   try {
     response = await fetch(location.origin + path, { ...options, signal: AbortSignal.timeout(timeoutMillis) });
-    result = JSON.parse(await response.text(), keepNumberText);
+    result = JSON.parse(await response.text(), reviver);
   } catch (error) {
     throw new Error(error.name === "TimeoutError"
       ? `${location.host} did not answer within ${timeoutMillis / 1000} s`

@@ -15,7 +15,8 @@ import { createElement, fetchJson, formatNumber, getElement, updateChildren, upd
 /**
  * @typedef {Totals & {cluster_name: string, status: string, copies: number, in_sync_copies: number, nodes: NodeRow[],
  *   indices: IndexRow[], unhealthy_shards: Problem[], recovery_count: number, recoveries: Recovery[],
- *   finished_recovery_count: number, finished_recoveries: Recovery[]}} Overview
+ *   finished_recovery_count: number, finished_recoveries: Recovery[],
+ *   unhealthy_shard_groups: {status: string, explanation: string, shards: string[]}[]}} Overview
  */
 
 const REFRESH_INTERVAL_MILLIS = 2000;
@@ -80,8 +81,8 @@ function createProblem(className, text, details = []) {
   return createElement("li", {}, [createElement("i", { className }), text, ...details]);
 }
 
-/** @param {Overview} overview @param {number} unhealthyShardCount */
-function renderProblems(overview, unhealthyShardCount) {
+/** @param {Overview} overview */
+function renderProblems(overview) {
   const problems = [
     ...overview.nodes.filter((node) => node.state === "absent").map((node) =>
       createProblem("absent", `Node ${node.name} in rack ${node.rack} is absent since ${new Date(node.since).toLocaleString()}`)),
@@ -91,8 +92,10 @@ function renderProblems(overview, unhealthyShardCount) {
       createElement("ul", {}, shard.copies.map((copy) => createElement("li", {}, [`${copy.node}: ${copy.explanation}`]))),
     ])),
   ];
-  if (unhealthyShardCount > overview.unhealthy_shards.length) {
-    problems.push(createProblem("yellow", `${formatNumber(unhealthyShardCount - overview.unhealthy_shards.length)} more shards`));
+  for (const group of overview.unhealthy_shard_groups) {
+    problems.push(createProblem(group.status, `${formatNumber(group.shards.length)} more shards are ${group.status}: ${group.explanation}`, [
+      createElement("ul", {}, [createElement("li", {}, [group.shards.join(", ")])]),
+    ]));
   }
   getElement("problem-section").hidden = problems.length === 0;
   updateChildren(getElement("problems"), problems);
@@ -156,11 +159,11 @@ function renderOverview(overview) {
     "Nodes present": formatPresentCount(overview.nodes),
     "Copies in sync": `${formatNumber(overview.in_sync_copies)} / ${formatNumber(overview.copies)}`,
     "Writes per second": formatNumber(overview.writes_per_second),
-    "Largest lag, in sequence numbers": formatNumber(overview.checkpoint_lag),
+    "Largest lag, in operations": formatNumber(overview.checkpoint_lag),
     Documents: formatDocumentCount(overview),
     "Size of all copies": formatBytes(overview.store_bytes),
   }).map(([label, value]) => createElement("div", {}, [createElement("dt", {}, [label]), createElement("dd", {}, [value])])));
-  renderProblems(overview, shardStatuses.filter((status) => status !== "green").length);
+  renderProblems(overview);
   renderNodes(overview.nodes);
   renderIndices(overview.indices);
   renderRecoveries(overview);

@@ -1,4 +1,11 @@
 package io.seqstore.cli;
+import static java.util.Objects.requireNonNull;
+import io.seqstore.common.FatalErrors;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.AtomicReference;
+import java.time.zone.ZoneRulesProvider;
+import java.time.Duration;
+import java.io.PrintStream;
 
 import io.seqstore.common.settings.Settings;
 import java.nio.file.Path;
@@ -14,7 +21,9 @@ import picocli.CommandLine.Option;
         name = "server",
         description = "Run one node in the foreground. Without settings it is a single-node cluster on 127.0.0.1:9200.")
 final class ServerCommand implements Callable<Integer> {
-    @Option(names = "--config", paramLabel = "FILE", description = "YAML file of node settings.")
+    private static final Duration LOG_TIMEOUT = Duration.ofSeconds(2);
+
+@Option(names = "--config", paramLabel = "FILE", description = "YAML file of node settings.")
     @Nullable
     Path configurationFile;
 
@@ -26,10 +35,27 @@ final class ServerCommand implements Callable<Integer> {
         Map<String, String> values =
                 configurationFile == null ? new HashMap<>() : ConfigurationFile.readSettings(configurationFile);
         values.putAll(overrides);
-        ServerSupervisor supervisor = new ServerSupervisor(new Settings(values));
-        Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopBeforeExit, "shutdown-hook"));
+        AsyncLogOutput logOutput = AsyncLogOutput.start(System.err);
+System.setErr(new PrintStream(logOutput, false, System.err.charset()));
+Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> handleUncaughtFailure(thread, failure, logOutput));
+AtomicReference<Runnable> stopAction = new AtomicReference<>(() -> {});
+Runtime.getRuntime().addShutdownHook(new Thread(() -> { requireNonNull(stopAction.get()).run(); logOutput.waitUntilWritten(LOG_TIMEOUT); }, "shutdown-hook"));
+// The JDK reads its time zones once, and could not during a shortage of file descriptors.
+ZoneRulesProvider.getVersions("UTC");
+ServerSupervisor supervisor = new ServerSupervisor(new Settings(values));
+stopAction.set(supervisor::stopBeforeExit);
         // A healthy process ends through a signal, which runs the hook.
         System.err.println("the node cannot continue: " + supervisor.superviseServer());
         return 1;
     }
+
+/** Halts with the status of an exhausted heap, since an orderly stop needs threads and classes that may be unavailable. */
+private static void handleUncaughtFailure(Thread thread, Throwable failure, AsyncLogOutput logOutput) {
+  LoggerFactory.getLogger(ServerCommand.class).error("thread [{}] failed", thread.getName(), failure);
+  if (FatalErrors.isFatal(failure)) {
+    System.err.println("the node cannot continue: " + failure);
+    logOutput.waitUntilWritten(LOG_TIMEOUT);
+    Runtime.getRuntime().halt(3);
+  }
+}
 }

@@ -54,7 +54,8 @@ public class StoreException extends RuntimeException {
         if (cause != null && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
             return from(cause);
         }
-        return failure instanceof StoreException storeException
+        FatalErrors.reportIfFatal(failure);
+return failure instanceof StoreException storeException
                 ? storeException
                 : new StoreException(500, "exception", failure.toString(), failure);
     }

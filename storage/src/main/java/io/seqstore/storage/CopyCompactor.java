@@ -231,7 +231,7 @@ final class CopyCompactor {
         }
         Compaction compaction =
                 new Compaction(input.files(), plan, limitSeqNo, expiredTombstoneSeqNo, this::checkNotCancelled);
-        if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis)) {
+        if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis, context.earliestClock)) {
             return;
         }
         FaultPoints.hit("compaction.before_manifest");

@@ -1,4 +1,5 @@
 package io.seqstore.storage;
+import java.util.function.LongSupplier;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -300,4 +301,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
             }
         }
     }
+
+/** Request ids expire by the earlier of the local clock and {@code clock}, which a compaction calls at most once. */
+public void setEarliestClock(LongSupplier clock) { context.earliestClock = clock; }
 }

@@ -1,4 +1,5 @@
 package io.seqstore.storage;
+import java.util.function.LongSupplier;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.history.OperationCache;
@@ -27,6 +28,9 @@ final class StorageContext {
     final Map<ShardId, RecordRange> unrecoveredRanges = new ConcurrentSkipListMap<>();
 
     volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
+
+/** The earliest wall clock of the cluster. It can block. */
+volatile LongSupplier earliestClock = () -> Long.MAX_VALUE;
 
     /** The position of the oldest unflushed record of any usable copy, as of the last flush check. */
     volatile long oldestUnflushedPosition = LoggedState.NO_POSITION;

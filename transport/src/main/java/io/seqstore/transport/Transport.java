@@ -308,8 +308,7 @@ public final class Transport implements AutoCloseable {
         }
         try {
             handler.handleMessage(message);
-        } catch (RuntimeException e) {
-            if (StoreException.from(e).getStatus() == 500) {
+        } catch (RuntimeException | Error e) { if (StoreException.from(e).getStatus() == 500) {
                 LOG.error(
                         "handler of messageType={} from [{}] failed", message.getMessageType(), message.getSender(), e);
             }
@@ -379,7 +378,8 @@ public final class Transport implements AutoCloseable {
                 connectTimesNanos.merge(route, nowNanos, (previous, now) -> Math.max(now, previous + intervalNanos));
         EventLoop eventLoop = selectEventLoop(route.lane);
         eventLoop.schedule(
-                () -> connectExecutor.execute(() -> openChannel(route, connection, eventLoop)),
+                () -> { try { connectExecutor.execute(() -> openChannel(route, connection, eventLoop)); }
+catch (OutOfMemoryError noThread) { connection.setCloseReason(noThread); removeConnection(route, connection); } },
                 connectNanos - nowNanos,
                 TimeUnit.NANOSECONDS);
         return connection;

@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 /** Records the classes and method profiles of a node that ingests, searches and wins a controller election. */
 @Command(
         name = "create-aot-cache",
-        description = "Create the JVM's ahead-of-time cache for this release, JDK and processor, unless it exists."
+        description = "Create the JVM's ahead-of-time cache for this release, JDK and processor, unless it is intact."
                 + " Nodes then start and catch up with half the CPU time.")
 public final class CreateAotCacheCommand implements Callable<Integer> {
     private static final String RECORDING_SUFFIX = ".aotconf";
@@ -33,7 +33,7 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
         try (FileChannel lockFile =
                 FileChannel.open(directory.resolve("aot.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lockFile.lock();
-            if (!FileLookups.exists(cacheFile)) {
+            if (!AotCache.isIntact(cacheFile)) {
                 deleteObsoleteCaches(directory);
                 TemporaryCluster.runScenario(
                         "training",
@@ -48,7 +48,7 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
     }
 
     private static void deleteObsoleteCaches(Path directory) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "seqstore-*.{aot,aot.tmp}")) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "seqstore-*.{aot,aot.tmp,aot.cksum}")) {
             for (Path file : files) {
                 Files.delete(file);
             }
@@ -119,6 +119,6 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
         try (FileChannel file = FileChannel.open(temporaryFile)) {
             file.force(true);
         }
-        Files.move(temporaryFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(temporaryFile, cacheFile, StandardCopyOption.ATOMIC_MOVE); AotCache.writeChecksum(cacheFile);
     }
 }

@@ -38,8 +38,8 @@ final class ServerCommandLine {
         }
         List<String> jvmOptions = new ArrayList<>(List.of(getMarkerArgument(node.getLogFile())));
         Path cacheFile = findAotCacheFile();
-        if (cacheFile != null && FileLookups.exists(cacheFile)) {
-            jvmOptions.addAll(List.of("-XX:AOTCache=" + cacheFile, "-XX:+VerifySharedSpaces"));
+        if (cacheFile != null && AotCache.isIntact(cacheFile)) {
+            jvmOptions.add("-XX:AOTCache=" + cacheFile);
         }
         jvmOptions.addAll(buildHeapOptions(options.heap(), nodes.size()));
         options.jvmOptions().forEach(option -> jvmOptions.add(substituteName(option, node)));

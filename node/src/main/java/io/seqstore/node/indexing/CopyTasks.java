@@ -1,4 +1,5 @@
 package io.seqstore.node.indexing;
+import io.seqstore.common.FatalErrors;
 
 import java.io.IOException;
 import java.util.EnumSet;
@@ -72,7 +73,8 @@ final class CopyTasks {
     private void runTask(Kind kind, IORunnable task) {
         try {
             task.run();
-        } catch (IOException | RuntimeException | InternalError e) { // A mapped read fails with InternalError.
+        } catch (IOException | RuntimeException | Error e) { // A mapped read fails with InternalError.
+FatalErrors.reportIfFatal(e);
             failureListener.accept(e);
         }
         synchronized (this) {

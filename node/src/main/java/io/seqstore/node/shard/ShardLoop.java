@@ -1,4 +1,5 @@
 package io.seqstore.node.shard;
+import io.seqstore.common.FatalErrors;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.StoreException;
@@ -73,8 +74,7 @@ public final class ShardLoop implements Executor {
         execute(() -> {
             try {
                 operation.accept(getHost(), result);
-            } catch (RuntimeException e) {
-                result.completeExceptionally(e);
+            } catch (RuntimeException | Error e) { FatalErrors.reportIfFatal(e); result.completeExceptionally(e);
             }
         });
         return result;
@@ -146,8 +146,7 @@ public final class ShardLoop implements Executor {
                 host.flush();
             }
             outbox.flushFrames();
-        } catch (RuntimeException e) {
-            LOG.error("the flush of a shard loop failed", e);
+        } catch (RuntimeException | Error e) { FatalErrors.reportIfFatal(e); LOG.error("the flush of a shard loop failed", e);
         } finally {
             passScheduled.set(false);
             if (!tasks.isEmpty()) {
@@ -160,8 +159,7 @@ public final class ShardLoop implements Executor {
     private static void runLogged(Runnable task) {
         try {
             task.run();
-        } catch (RuntimeException e) {
-            LOG.error("a shard task failed", e);
+        } catch (RuntimeException | Error e) { FatalErrors.reportIfFatal(e); LOG.error("a shard task failed", e);
         }
     }
 

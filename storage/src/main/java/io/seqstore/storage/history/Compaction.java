@@ -1,4 +1,5 @@
 package io.seqstore.storage.history;
+import java.util.function.LongSupplier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -43,6 +44,7 @@ public final class Compaction {
     private final List<DataFile> replacedFiles = new ArrayList<>();
     private @Nullable IdRun outputRun;
     private long forgottenRequestMillis = -1;
+private long earliestClockMillis = -1;
 
     /**
      * @param expiredTombstoneSeqNo later tombstones keep their id entries, which reject writes with older versions
@@ -89,7 +91,7 @@ public final class Compaction {
     }
 
     /** Writes and syncs the new files. Returns false, having written nothing, if no operation can be dropped. */
-    public boolean writeFiles(CopyDirectory directory, int segmentBytes, long nowMillis) throws IOException {
+    public boolean writeFiles(CopyDirectory directory, int segmentBytes, long nowMillis, LongSupplier earliestClock) throws IOException {
         if (droppedSeqNos.isEmpty()) {
             return false;
         }
@@ -105,7 +107,7 @@ public final class Compaction {
         }
         rewriteSegments(group, directory, segmentBytes);
         FaultPoints.hit("compaction.segments_written");
-        outputRun = IdRunMerger.mergeRuns(directory, input.runs(), entry -> isRetained(entry, nowMillis));
+        outputRun = IdRunMerger.mergeRuns(directory, input.runs(), entry -> isRetained(entry, nowMillis, earliestClock));
         createdFiles.add(outputRun);
         replacedFiles.addAll(input.runs());
         return true;
@@ -159,7 +161,7 @@ public final class Compaction {
         }
     }
 
-    private boolean isRetained(IdEntry entry, long nowMillis) {
+    private boolean isRetained(IdEntry entry, long nowMillis, LongSupplier earliestClock) {
         cancellationCheck.run();
         DocumentVersion value = entry.decodeValue();
         long seqNo = value.seqNo();
@@ -173,7 +175,10 @@ public final class Compaction {
         if (limitSeqNo - seqNo < REQUEST_RETENTION_SEQ_NOS || nowMillis - requestMillis < REQUEST_RETENTION_MILLIS) {
             return true;
         }
-        forgottenRequestMillis = Math.max(forgottenRequestMillis, requestMillis);
+        // A clock that is ahead would raise forgottenRequestMillis above the timestamps of future requests.
+if (earliestClockMillis < 0) { earliestClockMillis = earliestClock.getAsLong(); }
+if (earliestClockMillis - requestMillis < REQUEST_RETENTION_MILLIS) { return true; }
+forgottenRequestMillis = Math.max(forgottenRequestMillis, requestMillis);
         return false;
     }
 }

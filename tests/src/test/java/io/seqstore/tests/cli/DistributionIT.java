@@ -30,13 +30,10 @@ class DistributionIT {
         assertThat(CommandResult.runCommand(command).requireStatus(1)).contains(cachedClassLine, "unknown setting");
 
         byte[] intactBytes = Files.readAllBytes(cacheFile);
-        byte[] corruptBytes = intactBytes.clone();
-        corruptBytes[corruptBytes.length / 4] ^= 1;
-        Files.delete(cacheFile);
-        Files.write(cacheFile, corruptBytes);
-        assertThat(CommandResult.runCommand(command).requireStatus(1))
-                .contains("unknown setting")
-                .doesNotContain(cachedClassLine);
+        for (int offset : new int[] {intactBytes.length / 4, intactBytes.length - (1 << 20), intactBytes.length - (1 << 16)}) {
+byte[] corruptBytes = intactBytes.clone();
+        corruptBytes[offset] ^= 1; Files.delete(cacheFile); Files.write(cacheFile, corruptBytes);
+assertThat(CommandResult.runCommand(command).requireStatus(1)).contains("unknown setting").doesNotContain(cachedClassLine); }
 
         Files.write(cacheFile, intactBytes);
         try (var libraries = Files.list(cacheFile.resolveSibling("../lib"))) {

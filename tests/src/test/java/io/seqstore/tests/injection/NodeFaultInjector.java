@@ -11,7 +11,8 @@ public final class NodeFaultInjector implements FaultInjector {
     public void onFaultPoint(String name) {
         if (ActiveFault.getCurrent().fault() instanceof Fault.PowerLossAtStage) {
             FaultyDisk.INSTANCE.cutPowerIfAtStage(name);
-        }
+        } else if (ActiveFault.getCurrent().fault().equals(new Fault.LinkageErrorAtStage(name))) {
+throw new NoClassDefFoundError("injected at " + name); }
     }
 
     @Override

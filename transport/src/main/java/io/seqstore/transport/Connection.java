@@ -1,4 +1,5 @@
 package io.seqstore.transport;
+import java.util.concurrent.TimeUnit;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -24,12 +25,16 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     /** A frame is accepted whenever less than this is queued, so one frame may exceed it. */
     static final long MAX_QUEUED_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16L << 20, 256L << 20);
 
-    private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
+    private static final long SATURATION_BYTES = 2 << 20;
+private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
     private final Queue<DeferredRequest> deferredRequests = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final FrameDecoder decoder = new FrameDecoder();
     private volatile @Nullable Channel writableChannel;
+private volatile long lastWriteNanos;
 
     abstract void handleFrame(ChannelHandlerContext context, Frame frame);
 
@@ -85,7 +90,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         return queuedBytes.get();
     }
 
-    final boolean hasStartedWriting() {
+    /** Returns whether frames are waiting although the socket makes progress. A stalled connection is not saturated. */
+final boolean isSaturated() { return queuedBytes.get() >= SATURATION_BYTES && System.nanoTime() - lastWriteNanos < PROGRESS_TIMEOUT_NANOS; }
+
+final boolean hasStartedWriting() {
         return writableChannel != null;
     }
 
@@ -110,7 +118,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             }
         }
         if (buffer != null) {
-            boolean isBacklogged = !channel.isWritable();
+            lastWriteNanos = System.nanoTime();
+boolean isBacklogged = !channel.isWritable();
             channel.writeAndFlush(buffer, channel.voidPromise());
             onFramesWritten(channel);
             // Only a link that makes progress is saturated. A stalled one closes, and its requests can go to another

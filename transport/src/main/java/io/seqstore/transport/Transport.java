@@ -261,7 +261,13 @@ public final class Transport implements AutoCloseable {
         }
     }
 
-    /** Returns the bytes that wait to be written to {@code destination} on {@code lane}. */
+    /** Returns whether the link to {@code destination} works, but carries less than is sent on {@code lane}. */
+public boolean isSaturated(NodeAddress destination, Lane lane) {
+OutboundConnection connection = connections.get(new Route(destination, lane));
+return connection != null && connection.isSaturated();
+}
+
+/** Returns the bytes that wait to be written to {@code destination} on {@code lane}. */
     public long getQueuedBytes(NodeAddress destination, Lane lane) {
         OutboundConnection connection = connections.get(new Route(destination, lane));
         return connection == null ? 0 : connection.getQueuedBytes();

@@ -109,7 +109,16 @@ public final class PressureMonitor {
                 : peerPressures.getOrDefault(nodeName, NodePressure.NONE).floodStageReason();
     }
 
-    public boolean isAtFloodStage() {
+    /** Returns whether the link to one of the shard's in-sync copies is saturated. */
+public boolean hasSaturatedLink(ShardId shardId) {
+ClusterMetadata metadata = peers.getMetadata();
+ShardMetadata shard = metadata.findShard(shardId);
+if (shard != null) { for (InSyncCopy copy : shard.inSyncCopies()) {
+if (peers.getTransport().isSaturated(metadata.getNode(copy.nodeName()).getAddress(), Lane.DATA)) { return true; } } }
+return false;
+}
+
+public boolean isAtFloodStage() {
         return floodStageReason != null;
     }
 

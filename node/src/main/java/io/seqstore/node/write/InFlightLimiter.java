@@ -1,4 +1,5 @@
 package io.seqstore.node.write;
+import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +17,7 @@ import java.util.Queue;
 final class InFlightLimiter {
     private final long maxTotalBytes;
     private final long reservedShardBytes;
+private final Predicate<ShardId> hasSaturatedLink;
     private final Map<ShardId, ShardState> activeShards = new HashMap<>();
 
     /** The shards with waiting writes, served in turn. */
@@ -40,19 +42,25 @@ final class InFlightLimiter {
     }
 
     private static final class ShardState {
-        final Deque<Write> waitingWrites = new ArrayDeque<>(0);
+        final ShardId shardId;
+final Deque<Write> waitingWrites = new ArrayDeque<>(0);
         long inFlightBytes;
+
+ShardState(ShardId shardId) { this.shardId = shardId; }
     }
 
-    /** A shard below {@code reservedShardBytes} never waits, so a stalled shard cannot stop the others. */
-    InFlightLimiter(long maxTotalBytes, long reservedShardBytes) {
+    /**
+ * A shard below {@code reservedShardBytes} ignores the total, so a stalled shard cannot stop the others. Many shards can then
+ * exceed it by far, so every write also waits while its shard {@code hasSaturatedLink}.
+ */
+InFlightLimiter(long maxTotalBytes, long reservedShardBytes, Predicate<ShardId> hasSaturatedLink) { this.hasSaturatedLink = hasSaturatedLink;
         this.maxTotalBytes = maxTotalBytes;
         this.reservedShardBytes = reservedShardBytes;
     }
 
-    /** Starts {@code write} now or during a later {@link #releaseBytes}, unless it expires first. */
+    /** Starts {@code write} now or during a later {@link #releaseBytes} or {@link #startWaitingWrites}, unless it expires first. */
     void submitWrite(Write write) {
-        ShardState shard = activeShards.computeIfAbsent(write.getShardId(), key -> new ShardState());
+        ShardState shard = activeShards.computeIfAbsent(write.getShardId(), ShardState::new);
         if (shard.waitingWrites.isEmpty() && hasCapacity(shard)) {
             startWrite(shard, write);
             return;
@@ -76,15 +84,15 @@ final class InFlightLimiter {
                 }
                 return expired;
             });
-            return shard.waitingWrites.isEmpty();
-        });
+            removeIfIdle(shard); return shard.waitingWrites.isEmpty(); });
     }
 
     void releaseBytes(ShardId shardId, long byteCount) {
         ShardState released = requireNonNull(activeShards.get(shardId));
         released.inFlightBytes -= byteCount;
-        totalBytes -= byteCount;
-        int blockedCount = 0;
+        totalBytes -= byteCount; startWaitingWrites(); removeIfIdle(released); }
+
+void startWaitingWrites() { int blockedCount = 0;
         while (blockedCount < waitingShards.size()) {
             ShardState shard = waitingShards.remove();
             if (hasCapacity(shard)) {
@@ -97,13 +105,12 @@ final class InFlightLimiter {
                 waitingShards.add(shard);
             }
         }
-        if (released.inFlightBytes == 0) {
-            activeShards.remove(shardId);
         }
-    }
+
+private void removeIfIdle(ShardState shard) { if (shard.inFlightBytes == 0 && shard.waitingWrites.isEmpty()) { activeShards.remove(shard.shardId); } }
 
     private boolean hasCapacity(ShardState shard) {
-        return totalBytes < maxTotalBytes || shard.inFlightBytes < reservedShardBytes;
+        return (totalBytes < maxTotalBytes || shard.inFlightBytes < reservedShardBytes) && !hasSaturatedLink.test(shard.shardId);
     }
 
     private void startWrite(ShardState shard, Write write) {

@@ -45,7 +45,7 @@ final class WriteAdmission {
     WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
         this.loops = loops;
         limitersByLoop =
-                loops.getLoops().stream().map(WriteAdmission::createLimiter).toList();
+                loops.getLoops().stream().map(loop -> createLimiter(loop, pressure)).toList();
         this.pressure = pressure;
         this.metrics = metrics;
         this.maxAdmittedBytes = maxAdmittedBytes;
@@ -66,8 +66,9 @@ final class WriteAdmission {
         new PendingAttempt(shardId, request, attempt, timeoutMillis / 2, onResult).reserveMemory();
     }
 
-    private static InFlightLimiter createLimiter(ShardLoop loop) {
-        InFlightLimiter limiter = new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES);
+    private static InFlightLimiter createLimiter(ShardLoop loop, PressureMonitor pressure) {
+        InFlightLimiter limiter = new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES, pressure::hasSaturatedLink);
+loop.addPoller(limiter::startWaitingWrites);
         loop.addPoller(() -> limiter.rejectExpiredWrites(ShardLoop.getMonotonicMillis()));
         return limiter;
     }

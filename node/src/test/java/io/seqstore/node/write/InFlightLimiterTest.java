@@ -12,7 +12,8 @@ class InFlightLimiterTest {
     private static final ShardId FIRST_SHARD = new ShardId(1, 0);
     private static final ShardId SECOND_SHARD = new ShardId(1, 1);
 
-    private final InFlightLimiter limiter = new InFlightLimiter(40, 10);
+    private final List<ShardId> saturatedShards = new ArrayList<>();
+private final InFlightLimiter limiter = new InFlightLimiter(40, 10, saturatedShards::contains);
     private final List<String> startedWrites = new ArrayList<>();
     private final List<String> rejectedWrites = new ArrayList<>();
 
@@ -27,6 +28,21 @@ class InFlightLimiterTest {
     }
 
     @Test
+void idleShardWaitsForItsSaturatedLink() {
+saturatedShards.add(FIRST_SHARD);
+submitWrites(FIRST_SHARD, "a", 2);
+submitWrites(SECOND_SHARD, "b", 1);
+limiter.rejectExpiredWrites(0);
+limiter.startWaitingWrites();
+assertThat(startedWrites).containsExactly("b0");
+
+saturatedShards.clear();
+limiter.startWaitingWrites();
+assertThat(startedWrites).containsExactly("b0", "a1");
+assertThat(rejectedWrites).containsExactly("a0");
+}
+
+@Test
     void servesWaitingShardsInTurn() {
         submitWrites(FIRST_SHARD, "a", 6);
         submitWrites(SECOND_SHARD, "b", 3);

@@ -72,7 +72,8 @@ final class AsyncLogOutput extends OutputStream {
             wait();
         }
         if (discardedBytes > 0) {
-            buffer.writeBytes(("\ndiscarded " + discardedBytes + " bytes of log output, because it was not read\n").getBytes(UTF_8));
+            buffer.writeBytes(("\ndiscarded " + discardedBytes + " bytes of log output, because it was not read\n")
+                    .getBytes(UTF_8));
             discardedBytes = 0;
         }
         byte[] bytes = buffer.toByteArray();

@@ -7,7 +7,8 @@ public final class FatalErrors {
     /** The JVM never repeats the failed initialization of a class, and the work of a thread that did not start is lost. */
     public static boolean isFatal(Throwable failure) {
         return failure instanceof LinkageError
-                || (failure instanceof OutOfMemoryError && String.valueOf(failure.getMessage()).contains("native thread"));
+                || (failure instanceof OutOfMemoryError
+                        && String.valueOf(failure.getMessage()).contains("native thread"));
     }
 
     /** Call this for a {@code failure} that a future, an event loop or a catch clause keeps from the uncaught exception handler. */

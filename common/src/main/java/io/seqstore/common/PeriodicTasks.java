@@ -42,7 +42,8 @@ public final class PeriodicTasks {
                     LOG.info("a periodic task on thread [{}] succeeded after {} failures", threadName, failureCount);
                 }
                 failureCount = 0;
-            } catch (RuntimeException | Error e) { FatalErrors.reportIfFatal(e);
+            } catch (RuntimeException | Error e) {
+                FatalErrors.reportIfFatal(e);
                 if (failureCount++ == 0) {
                     LOG.error("a periodic task on thread [{}] failed, and will run again", threadName, e);
                 }

@@ -55,7 +55,7 @@ public class StoreException extends RuntimeException {
             return from(cause);
         }
         FatalErrors.reportIfFatal(failure);
-return failure instanceof StoreException storeException
+        return failure instanceof StoreException storeException
                 ? storeException
                 : new StoreException(500, "exception", failure.toString(), failure);
     }

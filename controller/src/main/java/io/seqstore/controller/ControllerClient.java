@@ -213,6 +213,11 @@ public final class ControllerClient implements AutoCloseable {
         shardThreadStalled = stalled;
     }
 
+    /** Returns whether this node withholds its heartbeats, because one of its threads is stalled. */
+    public boolean isStalled() {
+        return withholdingHeartbeats;
+    }
+
     /** Returns the first metadata that satisfies {@code condition}, or fails with {@link TimeoutException}. */
     public CompletableFuture<ClusterMetadata> waitForMetadata(Predicate<ClusterMetadata> condition, Duration timeout) {
         return subscription.waitUntil(condition).orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);

@@ -156,7 +156,9 @@ final class OpenCopy {
                 log.getGlobalCheckpoint(),
                 log.getRetentionFloor(),
                 gapCount,
-                context.getRecovery().getStatus(), failure, log.getVoidedSlots());
+                context.getRecovery().getStatus(),
+                failure,
+                log.getVoidedSlots());
     }
 
     /** A successor would continue the same history, so only a forced promotion ends a conflict. */

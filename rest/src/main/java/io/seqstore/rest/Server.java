@@ -88,7 +88,7 @@ public final class Server implements AutoCloseable {
         Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
         RolloverService rollover = new RolloverService(catalog, node.getAdminService());
         Revocations revocations = new Revocations(node, catalog.getMetadataAccess());
-node.getStorage().setEarliestClock(catalog.getMetadataAccess()::sampleEarliestClockMillis);
+        node.getStorage().setEarliestClock(catalog.getMetadataAccess()::sampleEarliestClockMillis);
         HttpLimits limits = HttpLimits.from(settings);
         services = new HttpServices(
                 new Router(),

@@ -1,5 +1,4 @@
 package io.seqstore.storage;
-import java.util.function.LongSupplier;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -21,6 +20,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -302,6 +302,8 @@ public final class NodeStorage implements CopyStorage, Closeable {
         }
     }
 
-/** Request ids expire by the earlier of the local clock and {@code clock}, which a compaction calls at most once. */
-public void setEarliestClock(LongSupplier clock) { context.earliestClock = clock; }
+    /** Request ids expire by the earlier of the local clock and {@code clock}, which a compaction calls at most once. */
+    public void setEarliestClock(LongSupplier clock) {
+        context.earliestClock = clock;
+    }
 }

@@ -1,5 +1,4 @@
 package io.seqstore.storage;
-import java.util.function.LongSupplier;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.history.OperationCache;
@@ -11,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /** What the copies of one node share. */
 final class StorageContext {
@@ -29,8 +29,8 @@ final class StorageContext {
 
     volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
 
-/** The earliest wall clock of the cluster. It can block. */
-volatile LongSupplier earliestClock = () -> Long.MAX_VALUE;
+    /** The earliest wall clock of the cluster. It can block. */
+    volatile LongSupplier earliestClock = () -> Long.MAX_VALUE;
 
     /** The position of the oldest unflushed record of any usable copy, as of the last flush check. */
     volatile long oldestUnflushedPosition = LoggedState.NO_POSITION;

@@ -79,20 +79,20 @@ class DiskSpaceTest {
         return byteCount;
     }
 
-@Test
-void requestIdsExpireByTheEarliestClockOfTheCluster() throws IOException {
-  // Each request has the timestamp 0, so the local clock is decades ahead of their coordinator.
-  test.writeDocuments(10, "overwritten");
-  test.copy.appendVoid(1, 2 << 20);
-  test.writeDocuments(10, "overwritten");
-  test.storage.setEarliestClock(() -> 1_000);
-  test.copy.compact();
-  assertThat(test.copy.getUnreplayableSeqNo()).isZero();
-  assertThat(test.copy.getForgottenRequestMillis()).isEqualTo(-1);
+    @Test
+    void requestIdsExpireByTheEarliestClockOfTheCluster() throws IOException {
+        // Each request has the timestamp 0, so the local clock is decades ahead of their coordinator.
+        test.writeDocuments(10, "overwritten");
+        test.copy.appendVoid(1, 2 << 20);
+        test.writeDocuments(10, "overwritten");
+        test.storage.setEarliestClock(() -> 1_000);
+        test.copy.compact();
+        assertThat(test.copy.getUnreplayableSeqNo()).isZero();
+        assertThat(test.copy.getForgottenRequestMillis()).isEqualTo(-1);
 
-  test.writeDocuments(10, "overwritten");
-  test.storage.setEarliestClock(() -> 3_600_000);
-  test.copy.compact();
-  assertThat(test.copy.getForgottenRequestMillis()).isZero();
-}
+        test.writeDocuments(10, "overwritten");
+        test.storage.setEarliestClock(() -> 3_600_000);
+        test.copy.compact();
+        assertThat(test.copy.getForgottenRequestMillis()).isZero();
+    }
 }

@@ -1,5 +1,4 @@
 package io.seqstore.transport;
-import java.util.concurrent.TimeUnit;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +26,15 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     static final long MAX_QUEUED_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16L << 20, 256L << 20);
 
     private static final long SATURATION_BYTES = 2 << 20;
-private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
+    private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
     private final Queue<DeferredRequest> deferredRequests = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final FrameDecoder decoder = new FrameDecoder();
     private volatile @Nullable Channel writableChannel;
-private volatile long lastWriteNanos;
+    private volatile long lastWriteNanos;
 
     abstract void handleFrame(ChannelHandlerContext context, Frame frame);
 
@@ -91,9 +91,11 @@ private volatile long lastWriteNanos;
     }
 
     /** Returns whether frames are waiting although the socket makes progress. A stalled connection is not saturated. */
-final boolean isSaturated() { return queuedBytes.get() >= SATURATION_BYTES && System.nanoTime() - lastWriteNanos < PROGRESS_TIMEOUT_NANOS; }
+    final boolean isSaturated() {
+        return queuedBytes.get() >= SATURATION_BYTES && System.nanoTime() - lastWriteNanos < PROGRESS_TIMEOUT_NANOS;
+    }
 
-final boolean hasStartedWriting() {
+    final boolean hasStartedWriting() {
         return writableChannel != null;
     }
 
@@ -119,7 +121,7 @@ final boolean hasStartedWriting() {
         }
         if (buffer != null) {
             lastWriteNanos = System.nanoTime();
-boolean isBacklogged = !channel.isWritable();
+            boolean isBacklogged = !channel.isWritable();
             channel.writeAndFlush(buffer, channel.voidPromise());
             onFramesWritten(channel);
             // Only a link that makes progress is saturated. A stalled one closes, and its requests can go to another

@@ -262,12 +262,18 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Returns whether the link to {@code destination} works, but carries less than is sent on {@code lane}. */
-public boolean isSaturated(NodeAddress destination, Lane lane) {
-OutboundConnection connection = connections.get(new Route(destination, lane));
-return connection != null && connection.isSaturated();
-}
+    public boolean isSaturated(NodeAddress destination, Lane lane) {
+        OutboundConnection connection = connections.get(new Route(destination, lane));
+        return connection != null && connection.isSaturated();
+    }
 
-/** Returns the bytes that wait to be written to {@code destination} on {@code lane}. */
+    public long countSaturatedLinks(Lane lane) {
+        return connections.entrySet().stream()
+                .filter(entry -> entry.getKey().lane == lane && entry.getValue().isSaturated())
+                .count();
+    }
+
+    /** Returns the bytes that wait to be written to {@code destination} on {@code lane}. */
     public long getQueuedBytes(NodeAddress destination, Lane lane) {
         OutboundConnection connection = connections.get(new Route(destination, lane));
         return connection == null ? 0 : connection.getQueuedBytes();
@@ -314,7 +320,8 @@ return connection != null && connection.isSaturated();
         }
         try {
             handler.handleMessage(message);
-        } catch (RuntimeException | Error e) { if (StoreException.from(e).getStatus() == 500) {
+        } catch (RuntimeException | Error e) {
+            if (StoreException.from(e).getStatus() == 500) {
                 LOG.error(
                         "handler of messageType={} from [{}] failed", message.getMessageType(), message.getSender(), e);
             }
@@ -384,8 +391,14 @@ return connection != null && connection.isSaturated();
                 connectTimesNanos.merge(route, nowNanos, (previous, now) -> Math.max(now, previous + intervalNanos));
         EventLoop eventLoop = selectEventLoop(route.lane);
         eventLoop.schedule(
-                () -> { try { connectExecutor.execute(() -> openChannel(route, connection, eventLoop)); }
-catch (OutOfMemoryError noThread) { connection.setCloseReason(noThread); removeConnection(route, connection); } },
+                () -> {
+                    try {
+                        connectExecutor.execute(() -> openChannel(route, connection, eventLoop));
+                    } catch (OutOfMemoryError noThread) {
+                        connection.setCloseReason(noThread);
+                        removeConnection(route, connection);
+                    }
+                },
                 connectNanos - nowNanos,
                 TimeUnit.NANOSECONDS);
         return connection;

@@ -27,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,34 @@ class TransportTest {
             assertThat(failure.getStatus()).isEqualTo(429);
             assertThat(failure.isPossiblyDelivered()).isFalse();
         });
+    }
+
+    @Test
+    void reportsALinkAsCongestedOnlyWhileItMakesProgress() throws Exception {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        NodeAddress address = receiver.getLocalAddress();
+        Semaphore readPermits = new Semaphore(0);
+        receiver.registerHandler(OTHER, _ -> readPermits.acquireUninterruptibly());
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        try {
+            for (boolean isReading : List.of(true, false)) {
+                while (sender.isSaturated(address, Lane.DATA) != isReading
+                        || (sender.countCongestedLinks(Lane.DATA) == 1) != isReading) {
+                    assertThat(deadlineNanos - System.nanoTime())
+                            .as("isReading=%s", isReading)
+                            .isPositive();
+                    while (sender.getQueuedBytes(address, Lane.DATA) < 8 << 20) {
+                        sender.send(address, Lane.DATA, OTHER, new WireWriter().writeByteArray(new byte[512 << 10]));
+                    }
+                    readPermits.release(isReading ? 1 : 0);
+                    Thread.sleep(10);
+                }
+            }
+            assertThat(sender.getQueuedBytes(address, Lane.DATA)).isGreaterThan(2 << 20);
+        } finally {
+            readPermits.release(1 << 20);
+        }
     }
 
     @Test

@@ -28,7 +28,8 @@ final class AotCache {
     }
 
     private static byte[] computeChecksum(Path file) throws IOException {
-        try (InputStream output = new ProcessBuilder("cksum").redirectInput(file.toFile()).start().getInputStream()) {
+        try (InputStream output =
+                new ProcessBuilder("cksum").redirectInput(file.toFile()).start().getInputStream()) {
             return output.readAllBytes();
         }
     }

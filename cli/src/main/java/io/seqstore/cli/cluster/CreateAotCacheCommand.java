@@ -3,7 +3,6 @@ package io.seqstore.cli.cluster;
 import io.seqstore.client.RestClient;
 import io.seqstore.client.bench.BenchOptions;
 import io.seqstore.client.bench.BenchRunner;
-import io.seqstore.common.FileLookups;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -119,6 +118,7 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
         try (FileChannel file = FileChannel.open(temporaryFile)) {
             file.force(true);
         }
-        Files.move(temporaryFile, cacheFile, StandardCopyOption.ATOMIC_MOVE); AotCache.writeChecksum(cacheFile);
+        Files.move(temporaryFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+        AotCache.writeChecksum(cacheFile);
     }
 }

@@ -1,6 +1,5 @@
 package io.seqstore.cli.cluster;
 
-import io.seqstore.common.FileLookups;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -36,7 +36,9 @@ public final class AllocationExplainer {
         } else if (health.unassignedShards() == 0) {
             return "the missing copies are assigned, and catch up or wait for their turn";
         } else if (metadata.getNodes().stream().allMatch(node -> NodeSelector.findObstacle(node, shard) != null)) {
-            return "no other node can hold a copy: " + (metadata.getNodes().stream().allMatch(NodeMetadata::isLive) ? "" : "start an absent node, ") + "add a data node, or lower index.number_of_replicas";
+            return "no other node can hold a copy: "
+                    + (metadata.getNodes().stream().allMatch(NodeMetadata::isLive) ? "" : "start an absent node, ")
+                    + "add a data node, or lower index.number_of_replicas";
         }
         return "the missing copies wait for their nodes until index.unassigned.node_left.delayed_timeout has passed";
     }

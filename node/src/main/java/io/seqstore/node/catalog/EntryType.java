@@ -1,7 +1,9 @@
 package io.seqstore.node.catalog;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.Json;
@@ -9,6 +11,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,18 +19,25 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes the metadata entries of one kind as values of {@code T}. Values are shared: never modify one. */
 public final class EntryType<T> {
     private final String kind;
+    private final ObjectReader reader;
     /** Keyed by identity: an entry object lives as long as some metadata version holds it. */
     private final LoadingCache<MetadataEntry, T> parsedValues;
 
     public EntryType(String kind, Class<T> valueClass) {
         this.kind = kind;
+        reader = Json.MAPPER.readerFor(valueClass).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
         Caffeine<Object, Object> cache = Caffeine.newBuilder().weakKeys();
         // A JSON tree takes many times the heap of its text, which is all that the limit on the metadata counts.
-        parsedValues = (valueClass == JsonNode.class ? cache.softValues() : cache)
-                .build(entry -> Json.MAPPER
-                        .readerFor(valueClass)
-                        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                        .readValue(entry.json()));
+        parsedValues =
+                (valueClass == JsonNode.class ? cache.softValues() : cache).build(entry -> parseValue(entry.json()));
+    }
+
+    T parseValue(String json) {
+        try {
+            return reader.readValue(json);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public String getKind() {

@@ -145,9 +145,12 @@ public final class MetadataAccess {
     }
 
     /** Returns the earliest of several nodes' wall clocks, or 0 if no other node answers. Blocks. */
-public long sampleEarliestClockMillis() { ClockSample clocks = sampleClocks(); return clocks.isConfirmed() ? clocks.earliestMillis() : 0; }
+    public long sampleEarliestClockMillis() {
+        ClockSample clocks = sampleClocks();
+        return clocks.isConfirmed() ? clocks.earliestMillis() : 0;
+    }
 
-/** Blocks. */
+    /** Blocks. */
     ClockSample sampleClocks() {
         LongSummaryStatistics clocks = samplePeers(PEER_TIMEOUT).join().stream()
                 .mapToLong(PeerState::wallClockMillis)

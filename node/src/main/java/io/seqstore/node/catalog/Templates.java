@@ -109,7 +109,24 @@ public final class Templates {
         IndexDefinition.parse("template", body.get("template")).rejectUnsupportedSettings();
         composeTemplate(body, component -> COMPONENTS.findValue(metadata, component))
                 .validate(metadata);
-        COMPOSABLE_HEADERS.getValues(metadata).forEach((otherName, other) -> {
+        rejectOverlaps(COMPOSABLE_HEADERS.getValues(metadata), name, patterns, priority);
+        rejectDetachedDataStreams(
+                metadata, name, new Header(patterns, priority, List.of(), fields.getNode("data_stream"), null));
+        return body;
+    }
+
+    /** Throws a 400 if one of the composable templates in {@code jsonByName} overlaps a stored one that they do not replace. */
+    public static void rejectOverlapsWithStored(ClusterMetadata metadata, Map<String, String> jsonByName) {
+        Map<String, Header> remaining = COMPOSABLE_HEADERS.getValues(metadata);
+        remaining.keySet().removeAll(jsonByName.keySet());
+        jsonByName.forEach((name, json) -> {
+            Header header = COMPOSABLE_HEADERS.parseValue(json);
+            rejectOverlaps(remaining, name, header.patterns, header.priority);
+        });
+    }
+
+    private static void rejectOverlaps(Map<String, Header> others, String name, List<String> patterns, long priority) {
+        others.forEach((otherName, other) -> {
             if (!otherName.equals(name)
                     && other.priority == priority
                     && other.patterns.stream()
@@ -119,9 +136,6 @@ public final class Templates {
                         + " that overlap template [" + otherName + "] with the same priority=" + priority);
             }
         });
-        rejectDetachedDataStreams(
-                metadata, name, new Header(patterns, priority, List.of(), fields.getNode("data_stream"), null));
-        return body;
     }
 
     private static void rejectDetachedDataStreams(ClusterMetadata metadata, String name, Header header) {

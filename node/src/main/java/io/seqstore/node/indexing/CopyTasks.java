@@ -1,6 +1,6 @@
 package io.seqstore.node.indexing;
-import io.seqstore.common.FatalErrors;
 
+import io.seqstore.common.FatalErrors;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
@@ -74,7 +74,7 @@ final class CopyTasks {
         try {
             task.run();
         } catch (IOException | RuntimeException | Error e) { // A mapped read fails with InternalError.
-FatalErrors.reportIfFatal(e);
+            FatalErrors.reportIfFatal(e);
             failureListener.accept(e);
         }
         synchronized (this) {

@@ -1,5 +1,6 @@
 package io.seqstore.node.read;
 
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
@@ -20,7 +21,9 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Serves linearizable gets from any in-sync copy. Concurrent gets share read barriers and frames. Thread-safe. */
@@ -31,7 +34,7 @@ public final class GetService implements AutoCloseable {
     private final ShardLoops loops;
     private final ReadRouter router;
     private final LocalCopies copies;
-    private final ExecutorService readExecutor;
+    private final ThreadPoolExecutor readExecutor;
 
     public GetService(Peers peers, ShardLoops loops, LocalCopies copies, int processorCount) {
         this.copies = copies;
@@ -94,6 +97,7 @@ public final class GetService implements AutoCloseable {
                         response.readBoolean() ? Optional.of(Document.readFrom(response)) : Optional.empty());
     }
 
+    /** Times out like a remote attempt, because the disk or the shard's thread can block. */
     private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id, Executor executor) {
         return loops.getLoop(shardId)
                 .<Optional<DocumentVersion>>callHost((host, callback) -> host.getVersion(shardId, id, callback))
@@ -101,7 +105,13 @@ public final class GetService implements AutoCloseable {
                         version -> version.isEmpty()
                                 ? CompletableFuture.completedFuture(Optional.empty())
                                 : loadDocument(copies.getCopy(shardId).store(), id, version.get()),
-                        executor);
+                        executor)
+                .orTimeout(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException || failure.getCause() instanceof TimeoutException
+                                ? StoreException.ofUnavailableShard("node [" + peers.getLocalNodeName()
+                                        + "] did not read its copy within " + ATTEMPT_TIMEOUT.toSeconds() + " s")
+                                : failure));
     }
 
     /** Disk reads and decompression leave the shard's thread, so that they delay no write or barrier. */
@@ -110,8 +120,23 @@ public final class GetService implements AutoCloseable {
         if (cached != null) {
             return CompletableFuture.completedFuture(Optional.of(createDocument(id, version, cached)));
         }
-        return CompletableFuture.supplyAsync(
-                () -> Optional.of(createDocument(id, version, store.findOperation(version.seqNo()))), readExecutor);
+        CompletableFuture<Optional<Document>> result = new CompletableFuture<>();
+        return result.completeAsync(
+                () -> {
+                    FaultPoints.hit("get.disk_read");
+                    return Optional.of(createDocument(id, version, store.findOperation(version.seqNo())));
+                },
+                task -> {
+                    readExecutor.execute(task);
+                    // Abandoned reads would fill the queue of a blocked disk, and its 429 makes no get try another
+                    // copy.
+                    result.orTimeout(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                            .whenComplete((_, failure) -> {
+                                if (failure != null) {
+                                    readExecutor.remove(task);
+                                }
+                            });
+                });
     }
 
     private static Document createDocument(String id, DocumentVersion version, @Nullable StoredOperation operation) {

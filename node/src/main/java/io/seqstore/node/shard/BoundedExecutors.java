@@ -2,7 +2,6 @@ package io.seqstore.node.shard;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.StoreException;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +13,7 @@ public final class BoundedExecutors {
     private BoundedExecutors() {}
 
     /** Returns a pool whose threads exist only while it is in use, and which refuses excess tasks with status 429. */
-    public static ExecutorService createExecutor(String name, int threadCount) {
+    public static ThreadPoolExecutor createExecutor(String name, int threadCount) {
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,

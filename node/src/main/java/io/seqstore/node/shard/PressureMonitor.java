@@ -110,15 +110,21 @@ public final class PressureMonitor {
     }
 
     /** Returns whether the link to one of the shard's in-sync copies is saturated. */
-public boolean hasSaturatedLink(ShardId shardId) {
-ClusterMetadata metadata = peers.getMetadata();
-ShardMetadata shard = metadata.findShard(shardId);
-if (shard != null) { for (InSyncCopy copy : shard.inSyncCopies()) {
-if (peers.getTransport().isSaturated(metadata.getNode(copy.nodeName()).getAddress(), Lane.DATA)) { return true; } } }
-return false;
-}
+    public boolean hasSaturatedLink(ShardId shardId) {
+        ClusterMetadata metadata = peers.getMetadata();
+        ShardMetadata shard = metadata.findShard(shardId);
+        if (shard != null) {
+            for (InSyncCopy copy : shard.inSyncCopies()) {
+                if (peers.getTransport()
+                        .isSaturated(metadata.getNode(copy.nodeName()).getAddress(), Lane.DATA)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
 
-public boolean isAtFloodStage() {
+    public boolean isAtFloodStage() {
         return floodStageReason != null;
     }
 
@@ -135,8 +141,9 @@ public boolean isAtFloodStage() {
         floodStageReason = reason;
     }
 
+    /** One saturated link can be a fault of its peer, but several are overload, which peers must tolerate like starvation. */
     void setCpuStarved(boolean starved) {
-        cpuStarved = starved;
+        cpuStarved = starved || peers.getTransport().countSaturatedLinks(Lane.DATA) > 1;
     }
 
     void recordPeerPressure(String nodeName, NodePressure pressure) {

@@ -1,7 +1,7 @@
 package io.seqstore.node.shard;
-import io.seqstore.common.FatalErrors;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.seqstore.common.FatalErrors;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.replication.ShardHost;
@@ -74,7 +74,9 @@ public final class ShardLoop implements Executor {
         execute(() -> {
             try {
                 operation.accept(getHost(), result);
-            } catch (RuntimeException | Error e) { FatalErrors.reportIfFatal(e); result.completeExceptionally(e);
+            } catch (RuntimeException | Error e) {
+                FatalErrors.reportIfFatal(e);
+                result.completeExceptionally(e);
             }
         });
         return result;
@@ -146,7 +148,9 @@ public final class ShardLoop implements Executor {
                 host.flush();
             }
             outbox.flushFrames();
-        } catch (RuntimeException | Error e) { FatalErrors.reportIfFatal(e); LOG.error("the flush of a shard loop failed", e);
+        } catch (RuntimeException | Error e) {
+            FatalErrors.reportIfFatal(e);
+            LOG.error("the flush of a shard loop failed", e);
         } finally {
             passScheduled.set(false);
             if (!tasks.isEmpty()) {
@@ -159,7 +163,9 @@ public final class ShardLoop implements Executor {
     private static void runLogged(Runnable task) {
         try {
             task.run();
-        } catch (RuntimeException | Error e) { FatalErrors.reportIfFatal(e); LOG.error("a shard task failed", e);
+        } catch (RuntimeException | Error e) {
+            FatalErrors.reportIfFatal(e);
+            LOG.error("a shard task failed", e);
         }
     }
 

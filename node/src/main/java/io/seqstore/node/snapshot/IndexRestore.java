@@ -19,7 +19,11 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         do {
             metadata = catalog.commitPlan(planner -> isComplete.set(plan.addChanges(planner)));
         } while (!isComplete.get());
-        plan.planGlobalState().forEach(changes -> catalog.getMetadataAccess().commitChanges(_ -> changes));
+        plan.planGlobalState()
+                .forEach(changes -> catalog.getMetadataAccess().commitChanges(current -> {
+                    plan.checkGlobalState(current);
+                    return changes;
+                }));
         return metadata;
     }
 

@@ -19,6 +19,7 @@ import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.node.catalog.Templates;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
@@ -90,6 +91,7 @@ public record RestorePlan(
      */
     boolean addChanges(IndexPlanner planner) {
         ClusterMetadata metadata = planner.getMetadata();
+        checkGlobalState(metadata);
         Map<String, Snapshot.Index> missingIndices = selectIndices();
         boolean isResumed =
                 missingIndices.keySet().stream().map(metadata::findIndex).anyMatch(this::isIncomplete);
@@ -126,6 +128,14 @@ public record RestorePlan(
             snapshot.groups().forEach((name, group) -> addDataStream(planner, name, group));
         }
         return true;
+    }
+
+    /** Throws status 400 if the restore would leave overlapping templates with the same priority. */
+    void checkGlobalState(ClusterMetadata metadata) {
+        if (includeGlobalState) {
+            Templates.rejectOverlapsWithStored(
+                    metadata, snapshot.globalEntries().getOrDefault(Templates.COMPOSABLE.getKind(), Map.of()));
+        }
     }
 
     /** Returns the transactions that restore the templates and policies, if the request includes them. */

@@ -1,5 +1,4 @@
 package io.seqstore.node.write;
-import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * Bounds the bytes that the primaries of one loop are replicating. Overload then queues here, before writes take sequence
@@ -17,7 +17,7 @@ import java.util.Queue;
 final class InFlightLimiter {
     private final long maxTotalBytes;
     private final long reservedShardBytes;
-private final Predicate<ShardId> hasSaturatedLink;
+    private final Predicate<ShardId> hasSaturatedLink;
     private final Map<ShardId, ShardState> activeShards = new HashMap<>();
 
     /** The shards with waiting writes, served in turn. */
@@ -43,17 +43,20 @@ private final Predicate<ShardId> hasSaturatedLink;
 
     private static final class ShardState {
         final ShardId shardId;
-final Deque<Write> waitingWrites = new ArrayDeque<>(0);
+        final Deque<Write> waitingWrites = new ArrayDeque<>(0);
         long inFlightBytes;
 
-ShardState(ShardId shardId) { this.shardId = shardId; }
+        ShardState(ShardId shardId) {
+            this.shardId = shardId;
+        }
     }
 
     /**
- * A shard below {@code reservedShardBytes} ignores the total, so a stalled shard cannot stop the others. Many shards can then
- * exceed it by far, so every write also waits while its shard {@code hasSaturatedLink}.
- */
-InFlightLimiter(long maxTotalBytes, long reservedShardBytes, Predicate<ShardId> hasSaturatedLink) { this.hasSaturatedLink = hasSaturatedLink;
+     * A shard below {@code reservedShardBytes} ignores the total, so a stalled shard cannot stop the others. Many shards can then
+     * exceed it by far, so every write also waits while its shard {@code hasSaturatedLink}.
+     */
+    InFlightLimiter(long maxTotalBytes, long reservedShardBytes, Predicate<ShardId> hasSaturatedLink) {
+        this.hasSaturatedLink = hasSaturatedLink;
         this.maxTotalBytes = maxTotalBytes;
         this.reservedShardBytes = reservedShardBytes;
     }
@@ -84,15 +87,21 @@ InFlightLimiter(long maxTotalBytes, long reservedShardBytes, Predicate<ShardId> 
                 }
                 return expired;
             });
-            removeIfIdle(shard); return shard.waitingWrites.isEmpty(); });
+            removeIfIdle(shard);
+            return shard.waitingWrites.isEmpty();
+        });
     }
 
     void releaseBytes(ShardId shardId, long byteCount) {
         ShardState released = requireNonNull(activeShards.get(shardId));
         released.inFlightBytes -= byteCount;
-        totalBytes -= byteCount; startWaitingWrites(); removeIfIdle(released); }
+        totalBytes -= byteCount;
+        startWaitingWrites();
+        removeIfIdle(released);
+    }
 
-void startWaitingWrites() { int blockedCount = 0;
+    void startWaitingWrites() {
+        int blockedCount = 0;
         while (blockedCount < waitingShards.size()) {
             ShardState shard = waitingShards.remove();
             if (hasCapacity(shard)) {
@@ -105,12 +114,17 @@ void startWaitingWrites() { int blockedCount = 0;
                 waitingShards.add(shard);
             }
         }
-        }
+    }
 
-private void removeIfIdle(ShardState shard) { if (shard.inFlightBytes == 0 && shard.waitingWrites.isEmpty()) { activeShards.remove(shard.shardId); } }
+    private void removeIfIdle(ShardState shard) {
+        if (shard.inFlightBytes == 0 && shard.waitingWrites.isEmpty()) {
+            activeShards.remove(shard.shardId);
+        }
+    }
 
     private boolean hasCapacity(ShardState shard) {
-        return (totalBytes < maxTotalBytes || shard.inFlightBytes < reservedShardBytes) && !hasSaturatedLink.test(shard.shardId);
+        return (totalBytes < maxTotalBytes || shard.inFlightBytes < reservedShardBytes)
+                && !hasSaturatedLink.test(shard.shardId);
     }
 
     private void startWrite(ShardState shard, Write write) {

@@ -2,6 +2,9 @@ package io.seqstore.node.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
@@ -37,7 +40,7 @@ final class ItemGroup {
     private int updateCount;
     private long aliasEpoch = WriteRequest.NO_ALIAS;
     private @Nullable ItemGroup successor;
-    private @Nullable ShardResponse response;
+    private volatile @Nullable ShardResponse response;
     private int firstResultIndex;
 
     ItemGroup(IndexMetadata index, int shardNumber, BooleanSupplier isAbandoned) {
@@ -83,17 +86,39 @@ final class ItemGroup {
         return successor;
     }
 
-    /** Appends the items to a request that may also hold other groups. */
-    void copyTo(WriteRequest.Builder builder) {
+    /** Appends the items to a request that may also hold other groups. Returns false for a complete group, whose sources may be released. */
+    synchronized boolean tryCopyTo(WriteRequest.Builder builder) {
+        if (response != null) {
+            return false;
+        }
         firstResultIndex = builder.getItemCount();
         for (int itemIndex = 0; itemIndex < itemCount; itemIndex++) {
             builder.addItem(
                     items[itemIndex], sourceArrays[itemIndex], sourceOffsets[itemIndex], sourceLengths[itemIndex]);
         }
+        return true;
     }
 
-    void setResponse(ShardResponse response) {
-        this.response = response;
+    /** Returns false if the group has already expired. */
+    synchronized boolean trySetResponse(ShardResponse newResponse) {
+        if (response != null) {
+            return false;
+        }
+        response = newResponse;
+        return true;
+    }
+
+    /** Fails all items, and returns true, unless the group has a response. */
+    synchronized boolean tryExpire(ShardId shardId, StoreException failure) {
+        if (response != null) {
+            return false;
+        }
+        firstResultIndex = 0;
+        return trySetResponse(ShardResponse.ofFailure(shardId, new RequestId(0, 0), itemCount, failure));
+    }
+
+    boolean isComplete() {
+        return response != null;
     }
 
     ShardResponse getResponse() {
@@ -144,6 +169,6 @@ final class ItemGroup {
     }
 
     boolean isAbandoned() {
-        return isAbandoned.getAsBoolean();
+        return isComplete() || isAbandoned.getAsBoolean();
     }
 }

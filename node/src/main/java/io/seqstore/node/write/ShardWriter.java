@@ -2,6 +2,7 @@ package io.seqstore.node.write;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.WriteRequest;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -23,6 +26,9 @@ import java.util.random.RandomGenerator;
  */
 final class ShardWriter {
     private static final int MAX_MERGED_REQUESTS_IN_FLIGHT = 2;
+
+    /** How long after its timeout a group fails without the loop, which enforces the timeout unless it is stalled. */
+    private static final long STALL_MARGIN_MILLIS = 3_000;
 
     /** Generated ids are not checked for existence, so no client may be able to predict one and create it first. */
     private static final RandomGenerator RANDOM = new SecureRandom();
@@ -46,8 +52,31 @@ final class ShardWriter {
         loop.addPoller(() -> List.copyOf(mergeQueues.values()).forEach(MergeQueue::sendGroups));
     }
 
-    /** Any thread may call this. {@code onComplete} runs on the loop, after the group's response is set. */
+    /** Any thread may call this. {@code onComplete} runs after the group's response is set, on the loop unless that is stalled. */
     void writeGroup(ShardId shardId, ShardLoad load, ItemGroup group, long timeoutMillis, Runnable onComplete) {
+        CompletableFuture<Boolean> timer = new CompletableFuture<>();
+        timer.completeOnTimeout(
+                        true,
+                        Math.max(timeoutMillis, ShardRequestRunner.MIN_TIMEOUT_MILLIS) + STALL_MARGIN_MILLIS,
+                        TimeUnit.MILLISECONDS)
+                .thenAccept(isExpired -> {
+                    if (isExpired
+                            && group.tryExpire(
+                                    shardId,
+                                    StoreException.ofUnavailableShard(
+                                            "write to shard " + shardId
+                                                    + " timed out, outcome unknown: a shard thread of the coordinating node is stalled"))) {
+                        onComplete.run();
+                    }
+                });
+        submitGroup(shardId, load, group, timeoutMillis, () -> {
+            timer.complete(false);
+            onComplete.run();
+        });
+    }
+
+    private void submitGroup(
+            ShardId shardId, ShardLoad load, ItemGroup group, long timeoutMillis, Runnable onComplete) {
         if (group.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
             loop.execute(() -> mergeQueues
                     .computeIfAbsent(
@@ -57,21 +86,28 @@ final class ShardWriter {
             return;
         }
         WriteRequest.Builder builder = new WriteRequest.Builder(group.getSourceBytes());
-        group.copyTo(builder);
+        if (!group.tryCopyTo(builder)) {
+            return;
+        }
         WriteRequest request =
                 builder.build(generateRequestId(shardId, group.getIndex())).withAliasEpoch(group.getAliasEpoch());
         group.setCompressedBytes(request.getSources().getStoredBytes());
-        loop.execute(() -> sendRequest(
-                shardId,
-                group.getIndex(),
-                load,
-                request,
-                computeDeadline(timeoutMillis),
-                group::isAbandoned,
-                response -> {
-                    group.setResponse(response);
-                    onComplete.run();
-                }));
+        loop.execute(() -> {
+            if (!group.isComplete()) {
+                sendRequest(
+                        shardId,
+                        group.getIndex(),
+                        load,
+                        request,
+                        computeDeadline(timeoutMillis),
+                        group::isAbandoned,
+                        response -> {
+                            if (group.trySetResponse(response)) {
+                                onComplete.run();
+                            }
+                        });
+            }
+        });
     }
 
     private void sendRequest(
@@ -161,8 +197,12 @@ final class ShardWriter {
             waitingGroups = new ArrayList<>();
             waitingBytes = 0;
             waitingItemCount = 0;
+            groups.removeIf(waiting -> !waiting.group.tryCopyTo(mergeBuilder));
             inFlightCount++;
-            groups.forEach(waiting -> waiting.group.copyTo(mergeBuilder));
+            if (groups.isEmpty()) {
+                finishRequest();
+                return;
+            }
             IndexMetadata index = groups.getFirst().group.getIndex();
             WriteRequest request =
                     mergeBuilder.build(generateRequestId(key.shardId, index)).withAliasEpoch(key.aliasEpoch);
@@ -176,15 +216,20 @@ final class ShardWriter {
                     response -> completeGroups(groups, response));
         }
 
-        private void completeGroups(List<WaitingGroup> groups, ShardResponse response) {
+        private void finishRequest() {
             inFlightCount--;
             sendGroups();
             if (inFlightCount == 0) {
                 mergeQueues.remove(key, this);
             }
+        }
+
+        private void completeGroups(List<WaitingGroup> groups, ShardResponse response) {
+            finishRequest();
             for (WaitingGroup waiting : groups) {
-                waiting.group.setResponse(response);
-                waiting.onComplete.run();
+                if (waiting.group.trySetResponse(response)) {
+                    waiting.onComplete.run();
+                }
             }
         }
     }

@@ -15,7 +15,6 @@ import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -39,16 +38,16 @@ final class WriteAdmission {
     private final ShardLoops loops;
     private final PressureMonitor pressure;
     private final WriteMetrics metrics;
-    private final long maxAdmittedBytes;
-    private final AtomicLong admittedBytes = new AtomicLong();
+    private final AdmissionBudget budget;
 
     WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
         this.loops = loops;
-        limitersByLoop =
-                loops.getLoops().stream().map(loop -> createLimiter(loop, pressure)).toList();
+        limitersByLoop = loops.getLoops().stream()
+                .map(loop -> createLimiter(loop, pressure))
+                .toList();
         this.pressure = pressure;
         this.metrics = metrics;
-        this.maxAdmittedBytes = maxAdmittedBytes;
+        budget = new AdmissionBudget(maxAdmittedBytes, RESERVED_SHARD_BYTES);
     }
 
     /**
@@ -67,8 +66,9 @@ final class WriteAdmission {
     }
 
     private static InFlightLimiter createLimiter(ShardLoop loop, PressureMonitor pressure) {
-        InFlightLimiter limiter = new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES, pressure::hasSaturatedLink);
-loop.addPoller(limiter::startWaitingWrites);
+        InFlightLimiter limiter =
+                new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES, pressure::hasSaturatedLink);
+        loop.addPoller(limiter::startWaitingWrites);
         loop.addPoller(() -> limiter.rejectExpiredWrites(ShardLoop.getMonotonicMillis()));
         return limiter;
     }
@@ -135,15 +135,12 @@ loop.addPoller(limiter::startWaitingWrites);
         }
 
         void reserveMemory() {
-            // One request may exceed the limit, so that every request that HTTP accepts can succeed.
-            long previousBytes = admittedBytes.getAndAdd(memoryBytes);
-            if (previousBytes < maxAdmittedBytes + (hasPriority() ? maxAdmittedBytes / 4 : 0)) {
+            if (budget.tryReserveBytes(shardId, memoryBytes, hasPriority())) {
                 loop.execute(this::checkPressure);
             } else {
-                rejectAttempt(
-                        WriteMetrics.Rejection.MEMORY,
-                        StoreException.ofOverload("the primary of shard " + shardId + " has pending_bytes="
-                                + previousBytes + ", above the limit of " + maxAdmittedBytes + "; retry later"));
+                metrics.recordRejection(WriteMetrics.Rejection.MEMORY);
+                onResult.accept(new AttemptResult.Rejected(StoreException.ofOverload(
+                        "the primary of shard " + shardId + " has " + budget.describeUsage() + "; retry later")));
             }
         }
 
@@ -225,7 +222,7 @@ loop.addPoller(limiter::startWaitingWrites);
         }
 
         private void sendResult(AttemptResult result) {
-            admittedBytes.addAndGet(-memoryBytes);
+            budget.releaseBytes(shardId, memoryBytes);
             onResult.accept(result);
         }
     }

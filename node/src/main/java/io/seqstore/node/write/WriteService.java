@@ -96,7 +96,7 @@ public final class WriteService {
         ShardResponse failure = failedShards.findFailure(group);
         if (failure != null) {
             metrics.recordRefusedItems(group.getItemCount());
-            group.setResponse(ShardResponse.ofFailure(
+            group.trySetResponse(ShardResponse.ofFailure(
                     failure.shardId(),
                     failure.requestId(),
                     group.getItemCount(),

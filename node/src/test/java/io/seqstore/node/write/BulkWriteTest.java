@@ -30,7 +30,7 @@ class BulkWriteTest {
         first.results().setFailure(1, StoreException.ofOverload("deferred"));
         ItemGroup group = new ItemGroup(
                 new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of()), 0, () -> false);
-        group.setResponse(DeferredItems.findIn(first).mergeResponse(resent));
+        group.trySetResponse(DeferredItems.findIn(first).mergeResponse(resent));
         BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
         failedShards.recordResponse(group);
         return failedShards.findFailure(group.createSuccessor()) != null;

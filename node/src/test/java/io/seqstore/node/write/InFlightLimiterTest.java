@@ -13,7 +13,7 @@ class InFlightLimiterTest {
     private static final ShardId SECOND_SHARD = new ShardId(1, 1);
 
     private final List<ShardId> saturatedShards = new ArrayList<>();
-private final InFlightLimiter limiter = new InFlightLimiter(40, 10, saturatedShards::contains);
+    private final InFlightLimiter limiter = new InFlightLimiter(40, 10, saturatedShards::contains);
     private final List<String> startedWrites = new ArrayList<>();
     private final List<String> rejectedWrites = new ArrayList<>();
 
@@ -28,21 +28,21 @@ private final InFlightLimiter limiter = new InFlightLimiter(40, 10, saturatedSha
     }
 
     @Test
-void idleShardWaitsForItsSaturatedLink() {
-saturatedShards.add(FIRST_SHARD);
-submitWrites(FIRST_SHARD, "a", 2);
-submitWrites(SECOND_SHARD, "b", 1);
-limiter.rejectExpiredWrites(0);
-limiter.startWaitingWrites();
-assertThat(startedWrites).containsExactly("b0");
+    void idleShardWaitsForItsSaturatedLink() {
+        saturatedShards.add(FIRST_SHARD);
+        submitWrites(FIRST_SHARD, "a", 2);
+        submitWrites(SECOND_SHARD, "b", 1);
+        limiter.rejectExpiredWrites(0);
+        limiter.startWaitingWrites();
+        assertThat(startedWrites).containsExactly("b0");
 
-saturatedShards.clear();
-limiter.startWaitingWrites();
-assertThat(startedWrites).containsExactly("b0", "a1");
-assertThat(rejectedWrites).containsExactly("a0");
-}
+        saturatedShards.clear();
+        limiter.startWaitingWrites();
+        assertThat(startedWrites).containsExactly("b0", "a1");
+        assertThat(rejectedWrites).containsExactly("a0");
+    }
 
-@Test
+    @Test
     void servesWaitingShardsInTurn() {
         submitWrites(FIRST_SHARD, "a", 6);
         submitWrites(SECOND_SHARD, "b", 3);

@@ -37,8 +37,8 @@ public final class CopyLog {
     private RangeSet confirmedSlots = new RangeSet();
     private RangeSet durableSlots = new RangeSet();
 
-/** For statistics only: the slots above the retention floor that were voided since the store was loaded. */
-private RangeSet voidedSlots = new RangeSet();
+    /** For statistics only: the slots above the retention floor that were voided since the store was loaded. */
+    private RangeSet voidedSlots = new RangeSet();
 
     private long historyId;
     private long term;
@@ -86,7 +86,7 @@ private RangeSet voidedSlots = new RangeSet();
         tail = new BatchTail();
         tailIndex = new TailIndex(List.of());
         voidedSlots = new RangeSet();
-heldSlots = new RangeSet();
+        heldSlots = new RangeSet();
         store.getTailBatches().forEach(this::holdBatch);
         resetLocalCheckpoint();
     }
@@ -169,7 +169,7 @@ heldSlots = new RangeSet();
             return 0;
         }
         voidedSlots.addRange(firstSeqNo, toSeqNo);
-long rolledBackCount = heldSlots.findOverlap(firstSeqNo, toSeqNo).countMembers();
+        long rolledBackCount = heldSlots.findOverlap(firstSeqNo, toSeqNo).countMembers();
         if (rolledBackCount > 0) {
             tail.removeRange(firstSeqNo, toSeqNo);
             heldSlots.removeRange(firstSeqNo, toSeqNo);
@@ -203,9 +203,14 @@ long rolledBackCount = heldSlots.findOverlap(firstSeqNo, toSeqNo).countMembers()
     public void setRetentionFloor(long newRetentionFloor) {
         stateChanged |= newRetentionFloor != retentionFloor;
         retentionFloor = newRetentionFloor;
-if (!voidedSlots.isEmpty()) { voidedSlots.removeRange(0, Math.min(retentionFloor, globalCheckpoint)); } }
+        if (!voidedSlots.isEmpty()) {
+            voidedSlots.removeRange(0, Math.min(retentionFloor, globalCheckpoint));
+        }
+    }
 
-public RangeSet getVoidedSlots() { return RangeSet.copyOf(voidedSlots); }
+    public RangeSet getVoidedSlots() {
+        return RangeSet.copyOf(voidedSlots);
+    }
 
     /** Returns whether anything of this copy became durable. */
     public boolean onLogDurable(long position) {

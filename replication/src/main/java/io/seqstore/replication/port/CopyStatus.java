@@ -1,6 +1,6 @@
 package io.seqstore.replication.port;
-import io.seqstore.common.RangeSet;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -26,11 +26,16 @@ public record CopyStatus(
         long retentionFloor,
         int gapCount,
         @Nullable RecoveryStatus recovery,
-        @Nullable String failure, RangeSet voidedSlots) {
-/** Returns the number of slots above {@code seqNo}, without the voids of promotions. */
-public long countOperationsAbove(long seqNo) {
-return seqNo >= maxSeqNo ? 0 : maxSeqNo - seqNo - voidedSlots.findOverlap(seqNo + 1, maxSeqNo).countMembers();
-}
+        @Nullable String failure,
+        RangeSet voidedSlots) {
+    /** Returns the number of slots above {@code seqNo}, without the voids of promotions. */
+    public long countOperationsAbove(long seqNo) {
+        return seqNo >= maxSeqNo
+                ? 0
+                : maxSeqNo
+                        - seqNo
+                        - voidedSlots.findOverlap(seqNo + 1, maxSeqNo).countMembers();
+    }
 
     public static CopyStatus readFrom(WireReader reader) {
         return reader.readRecord(CopyStatus::readFields);
@@ -50,7 +55,8 @@ return seqNo >= maxSeqNo ? 0 : maxSeqNo - seqNo - voidedSlots.findOverlap(seqNo 
                 reader.readSignedVarLong(),
                 reader.readVarInt(),
                 reader.readBoolean() ? RecoveryStatus.readFrom(reader) : null,
-                reader.readOptionalString(), reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet());
+                reader.readOptionalString(),
+                reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet());
     }
 
     public void writeTo(WireWriter writer) {
@@ -66,6 +72,7 @@ return seqNo >= maxSeqNo ? 0 : maxSeqNo - seqNo - voidedSlots.findOverlap(seqNo 
         if (recovery != null) {
             recovery.writeTo(writer);
         }
-        writer.writeOptionalString(failure); voidedSlots.writeTo(writer);
+        writer.writeOptionalString(failure);
+        voidedSlots.writeTo(writer);
     }
 }

@@ -16,6 +16,7 @@ import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
+import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -46,7 +47,8 @@ public final class AllocationEndpoints {
                 .acceptParameters("include_yes_decisions")
                 .handleAsync(request -> {
                     ObjectNode body = request.parseJsonBody();
-                    return endpoints.renderLatest(metadata -> ExplanationRenderer.renderExplanation(metadata, body));
+                    return endpoints.renderLatest(
+                            request, metadata -> ExplanationRenderer.renderExplanation(metadata, body));
                 });
         router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_cluster/reroute")
                 .acceptBody()
@@ -55,10 +57,11 @@ public final class AllocationEndpoints {
                 .acceptParameters("nodes", "rack")
                 .handleAsync(request -> controller
                         .changeVoters(null, null)
-                        .thenCompose(membership ->
-                                endpoints.renderLatest(metadata -> renderStopSafety(metadata, membership, request))));
+                        .thenCompose(membership -> endpoints.renderLatest(
+                                request, metadata -> renderStopSafety(metadata, membership, request))));
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/drain/{node}")
-                .handleAsync(request -> endpoints.renderLatest(metadata -> renderDrainStatus(metadata, request)));
+                .handleAsync(
+                        request -> endpoints.renderLatest(request, metadata -> renderDrainStatus(metadata, request)));
         router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,DELETE", "/_cluster/drain/{node}")
                 .handleAsync(request -> request.getAuthorizer()
                         .executeCommand(
@@ -75,10 +78,11 @@ public final class AllocationEndpoints {
                 .handleAsync(endpoints::changeVoters);
     }
 
-    private CompletableFuture<RestResponse> renderLatest(Function<ClusterMetadata, ObjectNode> renderer) {
+    private CompletableFuture<RestResponse> renderLatest(
+            RestRequest request, Function<ClusterMetadata, ObjectNode> renderer) {
         return controller
                 .fetchLatestMetadata()
-                .thenApplyAsync(metadata -> RestResponse.ofJson(renderer.apply(metadata)));
+                .thenApplyAsync(metadata -> LargeResponses.ofJson(request, 200, renderer.apply(metadata)));
     }
 
     private CompletableFuture<RestResponse> rerouteShard(RestRequest request) {

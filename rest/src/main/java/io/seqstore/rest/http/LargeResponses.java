@@ -25,7 +25,7 @@ public final class LargeResponses {
     /** What a request holds for each index, alias member or other element that it has selected. */
     private static final long ELEMENT_BYTES = 256;
 
-    private interface StreamWriter {
+    public interface StreamWriter {
         void writeTo(OutputStream output) throws IOException;
     }
 
@@ -82,7 +82,8 @@ public final class LargeResponses {
         });
     }
 
-    private static RestResponse generateBody(RestRequest request, int status, String contentType, StreamWriter writer) {
+    /** As {@link #generateJson}, for any format. */
+    public static RestResponse generateBody(RestRequest request, int status, String contentType, StreamWriter writer) {
         ReservingStream measurement = new ReservingStream(request);
         writeBody(writer, measurement);
         byte[] body = new byte[measurement.length];

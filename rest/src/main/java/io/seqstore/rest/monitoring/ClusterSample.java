@@ -1,5 +1,4 @@
 package io.seqstore.rest.monitoring;
-import java.util.stream.Stream;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The metadata and the statistics of all reachable copies at one moment, rendered for the status page. */
 final class ClusterSample {
@@ -40,10 +40,10 @@ final class ClusterSample {
     private final Map<ShardId, CopyStatistics> primaries = new HashMap<>();
     private final Map<CopyKey, CopyStatus> statuses = new HashMap<>();
 
-/** The lag of each assigned copy that did not report. Such a copy holds the retention floor of its primary. */
-private final Map<CopyKey, Long> silentCopyLags = new HashMap<>();
+    /** The lag of each assigned copy that did not report. Such a copy holds the retention floor of its primary. */
+    private final Map<CopyKey, Long> silentCopyLags = new HashMap<>();
 
-private record CopyKey(ShardId shardId, String nodeName) {}
+    private record CopyKey(ShardId shardId, String nodeName) {}
 
     ClusterSample(ClusterMetadata metadata, List<CopyStatistics> copies, long timeMillis) {
         this.metadata = metadata;
@@ -53,9 +53,12 @@ private record CopyKey(ShardId shardId, String nodeName) {}
                 .filter(copy -> copy.status().primary())
                 .forEach(copy -> primaries.put(copy.status().shardId(), copy));
         copies.forEach(copy -> statuses.put(new CopyKey(copy.status().shardId(), copy.nodeName()), copy.status()));
-primaries.forEach((shardId, primary) -> metadata.getShard(shardId).assignedCopies().stream()
-.map(copy -> new CopyKey(shardId, copy.nodeName())).filter(key -> !statuses.containsKey(key))
-.forEach(key -> silentCopyLags.put(key, primary.status().countOperationsAbove(primary.status().retentionFloor()))));
+        primaries.forEach((shardId, primary) -> metadata.getShard(shardId).assignedCopies().stream()
+                .map(copy -> new CopyKey(shardId, copy.nodeName()))
+                .filter(key -> !statuses.containsKey(key))
+                .forEach(key -> silentCopyLags.put(
+                        key,
+                        primary.status().countOperationsAbove(primary.status().retentionFloor()))));
     }
 
     long getTimeMillis() {
@@ -89,19 +92,27 @@ primaries.forEach((shardId, primary) -> metadata.getShard(shardId).assignedCopie
     }
 
     /** The first shards are listed with their copies, and the others in groups with the same explanation. */
-private void addUnhealthyShards(ArrayNode output, ArrayNode groups) {
+    private void addUnhealthyShards(ArrayNode output, ArrayNode groups) {
         Function<ShardMetadata, ClusterHealth.Status> getStatus =
                 shard -> ClusterHealth.ofShard(metadata, shard).status();
         List<ShardMetadata> shards = metadata.getShards().stream()
                 .filter(shard -> getStatus.apply(shard) != ClusterHealth.Status.GREEN)
                 .sorted(Comparator.comparing(getStatus).reversed())
                 .toList();
-Map<List<String>, ArrayNode> namesByProblem = new HashMap<>();
-shards.stream().skip(MAX_LISTED_ROWS).forEach(shard -> namesByProblem.computeIfAbsent(
-List.of(formatConstant(getStatus.apply(shard)), AllocationExplainer.explainShard(metadata, shard)),
-problem -> groups.addObject().put("status", problem.getFirst()).put("explanation", problem.getLast()).putArray("shards"))
-.add(metadata.describeShard(shard.shardId())));
-for (ShardMetadata shard : shards.subList(0, Math.min(shards.size(), MAX_LISTED_ROWS))) {
+        Map<List<String>, ArrayNode> namesByProblem = new HashMap<>();
+        shards.stream()
+                .skip(MAX_LISTED_ROWS)
+                .forEach(shard -> namesByProblem
+                        .computeIfAbsent(
+                                List.of(
+                                        formatConstant(getStatus.apply(shard)),
+                                        AllocationExplainer.explainShard(metadata, shard)),
+                                problem -> groups.addObject()
+                                        .put("status", problem.getFirst())
+                                        .put("explanation", problem.getLast())
+                                        .putArray("shards"))
+                        .add(metadata.describeShard(shard.shardId())));
+        for (ShardMetadata shard : shards.subList(0, Math.min(shards.size(), MAX_LISTED_ROWS))) {
             ArrayNode unstartedCopies = output.addObject()
                     .put("shard", metadata.describeShard(shard.shardId()))
                     .put("status", formatConstant(getStatus.apply(shard)))
@@ -151,7 +162,7 @@ for (ShardMetadata shard : shards.subList(0, Math.min(shards.size(), MAX_LISTED_
         Map<String, List<CopyStatistics>> copiesByNode =
                 copies.stream().collect(Collectors.groupingBy(CopyStatistics::nodeName));
         Map<String, List<Long>> silentLags = groupSilentCopyLags(CopyKey::nodeName);
-for (NodeMetadata node : metadata.getNodes()) {
+        for (NodeMetadata node : metadata.getNodes()) {
             List<CopyStatistics> nodeCopies = copiesByNode.getOrDefault(node.name(), List.of());
             boolean recovering = node.isLive()
                     && nodeCopies.stream().anyMatch(copy -> !copy.status().inSync());
@@ -168,7 +179,12 @@ for (NodeMetadata node : metadata.getNodes()) {
                     recovering
                             ? "recovering"
                             : node.isLive() && node.draining() ? "draining" : formatConstant(node.state()));
-            addTotals(row.put("disk", formatConstant(node.diskState())), nodeCopies, previous, true, silentLags.getOrDefault(node.name(), List.of()));
+            addTotals(
+                    row.put("disk", formatConstant(node.diskState())),
+                    nodeCopies,
+                    previous,
+                    true,
+                    silentLags.getOrDefault(node.name(), List.of()));
         }
     }
 
@@ -176,21 +192,38 @@ for (NodeMetadata node : metadata.getNodes()) {
         Map<Long, List<CopyStatistics>> copiesByIndex = copies.stream()
                 .collect(Collectors.groupingBy(copy -> copy.status().shardId().indexId()));
         Map<Long, List<Long>> silentLags = groupSilentCopyLags(key -> key.shardId.indexId());
-for (IndexMetadata index : metadata.getIndices()) {
+        for (IndexMetadata index : metadata.getIndices()) {
             ObjectNode row = output.addObject().put("name", index.name());
-            addTotals(row, copiesByIndex.getOrDefault(index.indexId(), List.of()), previous, false, silentLags.getOrDefault(index.indexId(), List.of()));
+            addTotals(
+                    row,
+                    copiesByIndex.getOrDefault(index.indexId(), List.of()),
+                    previous,
+                    false,
+                    silentLags.getOrDefault(index.indexId(), List.of()));
             addUncountedShards(row, metadata.getShards(index));
-            ArrayNode shardStatuses = row.putArray("shards"); metadata.getShards(index).forEach(shard -> shardStatuses.add(formatConstant(
+            ArrayNode shardStatuses = row.putArray("shards");
+            metadata.getShards(index)
+                    .forEach(shard -> shardStatuses.add(formatConstant(
                             ClusterHealth.ofShard(metadata, shard).status())));
         }
     }
 
     private <K> Map<K, List<Long>> groupSilentCopyLags(Function<CopyKey, K> classifier) {
-return silentCopyLags.keySet().stream().collect(Collectors.groupingBy(classifier, Collectors.mapping(silentCopyLags::get, Collectors.toList())));
-}
+        return silentCopyLags.keySet().stream()
+                .collect(Collectors.groupingBy(
+                        classifier, Collectors.mapping(silentCopyLags::get, Collectors.toList())));
+    }
 
-private void addTotals(ObjectNode output, List<CopyStatistics> group, ClusterSample previous, boolean countsReplicaWrites, Collection<Long> silentLags) {
-long writeCount = group.stream().filter(copy -> countsReplicaWrites || copy.status().primary()).mapToLong(previous::countLaterWrites).sum();
+    private void addTotals(
+            ObjectNode output,
+            List<CopyStatistics> group,
+            ClusterSample previous,
+            boolean countsReplicaWrites,
+            Collection<Long> silentLags) {
+        long writeCount = group.stream()
+                .filter(copy -> countsReplicaWrites || copy.status().primary())
+                .mapToLong(previous::countLaterWrites)
+                .sum();
         output.put("writes_per_second", 1000 * writeCount / Math.max(1, timeMillis - previous.timeMillis));
         output.put(
                 "documents",
@@ -203,22 +236,27 @@ long writeCount = group.stream().filter(copy -> countsReplicaWrites || copy.stat
                 group.stream().mapToLong(CopyStatistics::storeBytes).sum());
         output.put(
                 "checkpoint_lag",
-                Stream.concat(group.stream().map(copy -> computeLag(copy.status())), silentLags.stream()).mapToLong(Long::longValue)
+                Stream.concat(group.stream().map(copy -> computeLag(copy.status())), silentLags.stream())
+                        .mapToLong(Long::longValue)
                         .max()
                         .orElse(0));
     }
 
     private long computeLag(CopyStatus copy) {
-CopyStatistics primary = primaries.get(copy.shardId());
-return !copy.inSync() && primary != null ? primary.status().countOperationsAbove(copy.localCheckpoint()) : copy.countOperationsAbove(copy.globalCheckpoint());
-}
+        CopyStatistics primary = primaries.get(copy.shardId());
+        return !copy.inSync() && primary != null
+                ? primary.status().countOperationsAbove(copy.localCheckpoint())
+                : copy.countOperationsAbove(copy.globalCheckpoint());
+    }
 
-/** Returns 0 across a promotion or a catch-up, whose voids would count as writes. */
-private long countLaterWrites(CopyStatistics copy) {
-CopyStatus later = copy.status();
-CopyStatus earlier = statuses.get(new CopyKey(later.shardId(), copy.nodeName()));
-return earlier != null && earlier.inSync() && earlier.term() == later.term() ? later.countOperationsAbove(earlier.maxSeqNo()) : 0;
-}
+    /** Returns 0 across a promotion or a catch-up, whose voids would count as writes. */
+    private long countLaterWrites(CopyStatistics copy) {
+        CopyStatus later = copy.status();
+        CopyStatus earlier = statuses.get(new CopyKey(later.shardId(), copy.nodeName()));
+        return earlier != null && earlier.inSync() && earlier.term() == later.term()
+                ? later.countOperationsAbove(earlier.maxSeqNo())
+                : 0;
+    }
 
     private ObjectNode renderRecovery(CopyStatistics copy, RecoveryStatus recovery) {
         CopyStatus status = copy.status();

@@ -5,14 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.HttpStatistics;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -33,7 +34,8 @@ public final class MonitoringHandlers {
         node.getMetricsRegistry().register(new ClusterMetrics(metadataAccess));
         registerHeapGauge(node);
         OverviewSampler sampler = new OverviewSampler(node, metadataAccess);
-        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/metrics").handleBlocking(request -> renderMetrics(node));
+        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/metrics")
+                .handleBlocking(request -> renderMetrics(request, node));
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/overview")
                 .handleBlocking(request -> LargeResponses.ofJson(request, 200, sampler.getOverview()));
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/live")
@@ -52,6 +54,9 @@ public final class MonitoringHandlers {
         if (!node.isReady()) {
             return RestResponse.ofText(503, "not ready\n");
         }
+        if (node.getController().isStalled()) {
+            return RestResponse.ofText(503, "not ready: a thread is stalled\n");
+        }
         return metadataAccess.checkQuorum()
                 ? RestResponse.ofText(200, "ready\n")
                 : RestResponse.ofText(503, "not ready: no controller quorum\n");
@@ -67,15 +72,13 @@ public final class MonitoringHandlers {
                 .register(node.getMetricsRegistry());
     }
 
-    private static RestResponse renderMetrics(Node node) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try {
-            PrometheusTextFormatWriter.create()
-                    .write(output, node.getMetricsRegistry().scrape());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return RestResponse.ofBytes(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+    private static RestResponse renderMetrics(RestRequest request, Node node) {
+        MetricSnapshots metrics = node.getMetricsRegistry().scrape();
+        return LargeResponses.generateBody(
+                request,
+                200,
+                PrometheusTextFormatWriter.CONTENT_TYPE,
+                output -> PrometheusTextFormatWriter.create().write(output, metrics));
     }
 
     private static void addResource(Router router, String path, String resourceName, String mediaType) {

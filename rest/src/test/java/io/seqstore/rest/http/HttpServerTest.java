@@ -2,6 +2,7 @@ package io.seqstore.rest.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
@@ -305,5 +306,20 @@ class HttpServerTest {
                         "",
                         "x-elastic-client-meta: es=8.19.0,go=1.22.0,t=8.7.0,hc=1.22.0,h=bp"))
                 .contains(" 429 ");
+    }
+
+    /** The open bug known-56. */
+    @Test
+    void shutdownFailsTheNextRequestOfAnIdleConnection() throws IOException {
+        startServer(Map.of());
+        Socket socket = openSocket();
+        assertThat(sendRequest(socket, "POST /_echo", "{}", JSON_HEADER)).contains(" 200 ");
+        server.close();
+
+        assertThatThrownBy(() -> assertThat(socket.getInputStream().read())
+                        .as("the connection stays usable")
+                        .isNotNegative())
+                .isInstanceOf(AssertionError.class);
+        startServer(Map.of());
     }
 }

@@ -1,4 +1,5 @@
 package io.seqstore.simulator.scenario;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,7 +55,14 @@ class RetryScenarioTest extends Scenario {
         assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
     }
 
-    @Test
+    /** The open bug known-57. */
+@Test
+void retriedUpsertHasNoDefiniteOutcomeAfterTheDeleteBeforeItIsRolledBack() {
+WriteResults results = retryAfterRolledBackDelete(WriteAction.UPDATE);
+assertThatThrownBy(() -> assertThat(results.hasFailures()).isFalse()).isInstanceOf(AssertionError.class);
+}
+
+@Test
     void retryDoesNotExecuteAgainAfterItsRequestIdHasExpired() {
         WriteRequest request = new WriteRequest.Builder()
                 .addItem(WriteItem.of(WriteAction.INDEX, "a", null), new byte[1])

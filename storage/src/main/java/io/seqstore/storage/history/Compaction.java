@@ -1,5 +1,4 @@
 package io.seqstore.storage.history;
-import java.util.function.LongSupplier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -44,7 +44,7 @@ public final class Compaction {
     private final List<DataFile> replacedFiles = new ArrayList<>();
     private @Nullable IdRun outputRun;
     private long forgottenRequestMillis = -1;
-private long earliestClockMillis = -1;
+    private long earliestClockMillis = -1;
 
     /**
      * @param expiredTombstoneSeqNo later tombstones keep their id entries, which reject writes with older versions
@@ -91,7 +91,8 @@ private long earliestClockMillis = -1;
     }
 
     /** Writes and syncs the new files. Returns false, having written nothing, if no operation can be dropped. */
-    public boolean writeFiles(CopyDirectory directory, int segmentBytes, long nowMillis, LongSupplier earliestClock) throws IOException {
+    public boolean writeFiles(CopyDirectory directory, int segmentBytes, long nowMillis, LongSupplier earliestClock)
+            throws IOException {
         if (droppedSeqNos.isEmpty()) {
             return false;
         }
@@ -107,7 +108,8 @@ private long earliestClockMillis = -1;
         }
         rewriteSegments(group, directory, segmentBytes);
         FaultPoints.hit("compaction.segments_written");
-        outputRun = IdRunMerger.mergeRuns(directory, input.runs(), entry -> isRetained(entry, nowMillis, earliestClock));
+        outputRun =
+                IdRunMerger.mergeRuns(directory, input.runs(), entry -> isRetained(entry, nowMillis, earliestClock));
         createdFiles.add(outputRun);
         replacedFiles.addAll(input.runs());
         return true;
@@ -176,9 +178,13 @@ private long earliestClockMillis = -1;
             return true;
         }
         // A clock that is ahead would raise forgottenRequestMillis above the timestamps of future requests.
-if (earliestClockMillis < 0) { earliestClockMillis = earliestClock.getAsLong(); }
-if (earliestClockMillis - requestMillis < REQUEST_RETENTION_MILLIS) { return true; }
-forgottenRequestMillis = Math.max(forgottenRequestMillis, requestMillis);
+        if (earliestClockMillis < 0) {
+            earliestClockMillis = earliestClock.getAsLong();
+        }
+        if (earliestClockMillis - requestMillis < REQUEST_RETENTION_MILLIS) {
+            return true;
+        }
+        forgottenRequestMillis = Math.max(forgottenRequestMillis, requestMillis);
         return false;
     }
 }

@@ -30,10 +30,16 @@ class DistributionIT {
         assertThat(CommandResult.runCommand(command).requireStatus(1)).contains(cachedClassLine, "unknown setting");
 
         byte[] intactBytes = Files.readAllBytes(cacheFile);
-        for (int offset : new int[] {intactBytes.length / 4, intactBytes.length - (1 << 20), intactBytes.length - (1 << 16)}) {
-byte[] corruptBytes = intactBytes.clone();
-        corruptBytes[offset] ^= 1; Files.delete(cacheFile); Files.write(cacheFile, corruptBytes);
-assertThat(CommandResult.runCommand(command).requireStatus(1)).contains("unknown setting").doesNotContain(cachedClassLine); }
+        for (int offset :
+                new int[] {intactBytes.length / 4, intactBytes.length - (1 << 20), intactBytes.length - (1 << 16)}) {
+            byte[] corruptBytes = intactBytes.clone();
+            corruptBytes[offset] ^= 1;
+            Files.delete(cacheFile);
+            Files.write(cacheFile, corruptBytes);
+            assertThat(CommandResult.runCommand(command).requireStatus(1))
+                    .contains("unknown setting")
+                    .doesNotContain(cachedClassLine);
+        }
 
         Files.write(cacheFile, intactBytes);
         try (var libraries = Files.list(cacheFile.resolveSibling("../lib"))) {

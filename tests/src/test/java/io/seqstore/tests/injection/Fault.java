@@ -27,8 +27,11 @@ public sealed interface Fault {
     /** A power loss when the named fault point is reached. */
     record PowerLossAtStage(String name) implements Fault {}
 
-/** The named fault point throws what the JVM throws for a class whose initialization has failed. */
-record LinkageErrorAtStage(String name) implements Fault {}
+    /** The named fault point throws what the JVM throws for a class whose initialization has failed. */
+    record LinkageErrorAtStage(String name) implements Fault {}
+
+    /** A thread that reaches the named fault point blocks until the next fault. */
+    record StallAtStage(String name) implements Fault {}
 
     /** A power loss instead of an fsync of a matching file or directory, after {@code skipCount} such calls. */
     record PowerLossAtFsync(String pathPattern, int skipCount) implements Fault {}

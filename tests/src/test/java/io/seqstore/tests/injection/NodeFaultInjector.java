@@ -1,6 +1,7 @@
 package io.seqstore.tests.injection;
 
 import io.seqstore.common.FaultInjector;
+import io.seqstore.tests.Polling;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.MessageRoute;
 import java.util.concurrent.ThreadLocalRandom;
@@ -9,10 +10,14 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class NodeFaultInjector implements FaultInjector {
     @Override
     public void onFaultPoint(String name) {
+        while (ActiveFault.getCurrent().fault() instanceof Fault.StallAtStage(String stage) && stage.equals(name)) {
+            Polling.sleepMillis(10);
+        }
         if (ActiveFault.getCurrent().fault() instanceof Fault.PowerLossAtStage) {
             FaultyDisk.INSTANCE.cutPowerIfAtStage(name);
         } else if (ActiveFault.getCurrent().fault().equals(new Fault.LinkageErrorAtStage(name))) {
-throw new NoClassDefFoundError("injected at " + name); }
+            throw new NoClassDefFoundError("injected at " + name);
+        }
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.seqstore.tests.monitoring;
-import static io.seqstore.tests.Polling.retryUntilSuccess;
-import java.util.Comparator;
-import java.util.List;
 
+import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,8 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -133,76 +133,91 @@ class StatusPageIT {
     }
 
     @Test
-void neverShowsTheLinesOfAnotherQuery() throws Exception {
-  writeLines(100);
-  browser.openPage(client.getBaseUrl() + "/_ui/logs?index=logs&query=message:failed", DESKTOP_WIDTH);
-  browser.waitForText("#summary", "10 lines");
-  submitQuery("message:passed");
-  browser.waitForText("#summary", "90 lines");
-  browser.runScript("history.back()");
-  browser.waitForText("#summary", "10 lines");
-  assertThat(browser.runScript("return document.forms[0].query.value").asText()).isEqualTo("message:failed");
+    void neverShowsTheLinesOfAnotherQuery() throws Exception {
+        writeLines(100);
+        browser.openPage(client.getBaseUrl() + "/_ui/logs?index=logs&query=message:failed", DESKTOP_WIDTH);
+        browser.waitForText("#summary", "10 lines");
+        submitQuery("message:passed");
+        browser.waitForText("#summary", "90 lines");
+        browser.runScript("history.back()");
+        browser.waitForText("#summary", "10 lines");
+        assertThat(browser.runScript("return document.forms[0].query.value").asText())
+                .isEqualTo("message:failed");
 
-  cluster.pauseNode("node-1");
-  submitQuery("message:passed");
-  assertThat(browser.getText("#lines")).isEmpty();
-  cluster.resumeNode("node-1");
-  browser.waitForText("#summary", "90 lines");
-}
+        cluster.pauseNode("node-1");
+        submitQuery("message:passed");
+        assertThat(browser.getText("#lines")).isEmpty();
+        cluster.resumeNode("node-1");
+        browser.waitForText("#summary", "90 lines");
+    }
 
-@Test
-void ordersEqualTimesReportsUndatedLinesAndKeepsDecimals() {
-  for (String index : List.of("undated", "tied")) {
-    String time = index.equals("tied") ? "\"@timestamp\": \"2020-01-01T00:00:00Z\", " : "";
-    client.put("/" + index, "{\"settings\": {\"number_of_shards\": 1}}").requireSuccess();
-    client.post("/" + index + "/_bulk?refresh=true", IntStream.range(0, 300).mapToObj(number ->
-        "{\"index\": {}}\n{" + time + "\"message\": \"line " + number + "\", \"seconds\": 1799445859.123456789}\n").collect(Collectors.joining())).requireSuccess();
-  }
-  browser.openPage(client.getBaseUrl() + "/_ui/logs?index=tied&from=", DESKTOP_WIDTH);
-  browser.waitForText("#summary", "300 lines, the newest 200 shown");
-  assertThat(browser.getText("#lines summary")).endsWith("line 299");
-  assertThat(browser.runScript("return document.querySelector('#lines pre').textContent").asText()).contains("1799445859.123456789");
+    @Test
+    void ordersEqualTimesReportsUndatedLinesAndKeepsDecimals() {
+        for (String index : List.of("undated", "tied")) {
+            String time = index.equals("tied") ? "\"@timestamp\": \"2020-01-01T00:00:00Z\", " : "";
+            client.put("/" + index, "{\"settings\": {\"number_of_shards\": 1}}").requireSuccess();
+            client.post(
+                            "/" + index + "/_bulk?refresh=true",
+                            IntStream.range(0, 300)
+                                    .mapToObj(number -> "{\"index\": {}}\n{" + time + "\"message\": \"line " + number
+                                            + "\", \"seconds\": 1799445859.123456789}\n")
+                                    .collect(Collectors.joining()))
+                    .requireSuccess();
+        }
+        browser.openPage(client.getBaseUrl() + "/_ui/logs?index=tied&from=", DESKTOP_WIDTH);
+        browser.waitForText("#summary", "300 lines, the newest 200 shown");
+        assertThat(browser.getText("#lines summary")).endsWith("line 299");
+        assertThat(browser.runScript("return document.querySelector('#lines pre').textContent")
+                        .asText())
+                .contains("1799445859.123456789");
 
-  browser.openPage(client.getBaseUrl() + "/_ui/logs?index=undated&from=", DESKTOP_WIDTH);
-  browser.waitForText("#summary", "300 lines, 200 shown");
-  browser.openPage(client.getBaseUrl() + "/_ui/logs?index=undated", DESKTOP_WIDTH);
-  browser.waitForText("#undated", "300 lines have no @timestamp");
-}
+        browser.openPage(client.getBaseUrl() + "/_ui/logs?index=undated&from=", DESKTOP_WIDTH);
+        browser.waitForText("#summary", "300 lines, 200 shown");
+        browser.openPage(client.getBaseUrl() + "/_ui/logs?index=undated", DESKTOP_WIDTH);
+        browser.waitForText("#undated", "300 lines have no @timestamp");
+    }
 
-@Test
-void showsTheLagOfTheAbsentNodeTheWritesOfReplicasAndEveryUnhealthyShard() throws Exception {
-  client.put("/wide", "{\"settings\": {\"number_of_shards\": 55, \"number_of_replicas\": 3}}").requireSuccess();
-  browser.openPage(client.getBaseUrl() + "/_ui", DESKTOP_WIDTH);
-  browser.waitForText("#problems", "5 more shards are yellow: no other node can hold a copy: add a data node");
-  client.delete("/wide").requireSuccess();
+    @Test
+    void showsTheLagOfTheAbsentNodeTheWritesOfReplicasAndEveryUnhealthyShard() throws Exception {
+        client.put("/wide", "{\"settings\": {\"number_of_shards\": 55, \"number_of_replicas\": 3}}")
+                .requireSuccess();
+        browser.openPage(client.getBaseUrl() + "/_ui", DESKTOP_WIDTH);
+        browser.waitForText("#problems", "5 more shards are yellow: no other node can hold a copy: add a data node");
+        client.delete("/wide").requireSuccess();
 
-  cluster.killNodes("node-3");
-  writeLines(600);
-  waitUntil("only node-3 lags, by at most the lines", () -> {
-    List<Long> lags = getNodeValues("checkpoint_lag");
-    return lags.get(0) + lags.get(1) == 0 && lags.get(2) > 0 && lags.get(2) <= 600;
-  });
+        cluster.killNodes("node-3");
+        writeLines(600);
+        waitUntil("only node-3 lags, by at most the lines", () -> {
+            List<Long> lags = getNodeValues("checkpoint_lag");
+            return lags.get(0) + lags.get(1) == 0 && lags.get(2) > 0 && lags.get(2) <= 600;
+        });
 
-  cluster.startAllNodes();
-  cluster.waitForGreen();
-  client.put("/one-primary", "{\"settings\": {\"number_of_shards\": 1}}").requireSuccess();
-  waitUntil("every node has a write rate", () -> {
-    client.post("/one-primary/_bulk", "{\"index\": {}}\n{}\n".repeat(100)).requireSuccess();
-    return getNodeValues("writes_per_second").stream().allMatch(rate -> rate > 0);
-  });
-}
+        cluster.startAllNodes();
+        cluster.waitForGreen();
+        client.put("/one-primary", "{\"settings\": {\"number_of_shards\": 1}}").requireSuccess();
+        waitUntil("every node has a write rate", () -> {
+            client.post("/one-primary/_bulk", "{\"index\": {}}\n{}\n".repeat(100))
+                    .requireSuccess();
+            return getNodeValues("writes_per_second").stream().allMatch(rate -> rate > 0);
+        });
+    }
 
-/** Returns a value of each node in the overview, in the order of their names. */
-private List<Long> getNodeValues(String key) {
-  return retryUntilSuccess("the overview", () -> client.get("/_cluster/overview").requireSuccess()).path("nodes").valueStream()
-    .sorted(Comparator.comparing(node -> node.path("name").asText())).map(node -> node.path(key).asLong()).toList();
-}
+    /** Returns a value of each node in the overview, in the order of their names. */
+    private List<Long> getNodeValues(String key) {
+        return retryUntilSuccess(
+                        "the overview", () -> client.get("/_cluster/overview").requireSuccess())
+                .path("nodes")
+                .valueStream()
+                .sorted(Comparator.comparing(node -> node.path("name").asText()))
+                .map(node -> node.path(key).asLong())
+                .toList();
+    }
 
-private void submitQuery(String query) {
-  browser.runScript("document.forms[0].query.value = '" + query + "'; document.forms[0].requestSubmit()");
-}
+    private void submitQuery(String query) {
+        browser.runScript("document.forms[0].query.value = '" + query + "'; document.forms[0].requestSubmit()");
+    }
 
-/** Line {@code number} is that many seconds old. */
+    /** Line {@code number} is that many seconds old. */
     private void writeLines(int lineCount) {
         Instant now = Instant.now();
         String bulk = IntStream.range(0, lineCount)

@@ -68,4 +68,12 @@ class ReportMemoryIT {
                         CLIENT_COUNT, _ -> checker.client().get(path).status()))
                 .toList();
     }
+
+@Test
+void chargesTheResponseOfMetrics() throws Exception {
+try (TestCluster cluster = TestCluster.builder(1).withSetting("http.max_in_flight_read_bytes", "2kb").start()) {
+RestChecker checker = new RestChecker(cluster.getClient());
+checker.checkError("GET /metrics", 429, "too large");
+}
+}
 }

@@ -79,7 +79,8 @@ class RequestMemoryIT {
             checker.sendRequest(
                     "POST /feed/_bulk " + ("{'index':{}}\n{'a':'" + "x".repeat(10_000) + "'}\n").repeat(100));
         }
-        assertThat(IntStream.range(0, 1_000).boxed()
+        assertThat(IntStream.range(0, 1_000)
+                        .boxed()
                         .gather(Gatherers.mapConcurrent(
                                 200,
                                 _ -> checker.client().get("/feed/_operations").status())))
@@ -92,7 +93,9 @@ class RequestMemoryIT {
     @Test
     void refusesAMultiGetWhoseErrorsExceedTheBudget() {
         assertThat(checker.client()
-                        .post("/%3C" + "%E4%B8%AD".repeat(1_000) + "%3E/_mget", "{\"ids\":[" + "\"a\",".repeat(99_999) + "\"a\"]}")
+                        .post(
+                                "/%3C" + "%E4%B8%AD".repeat(1_000) + "%3E/_mget",
+                                "{\"ids\":[" + "\"a\",".repeat(99_999) + "\"a\"]}")
                         .status())
                 .isIn(400, 413);
     }

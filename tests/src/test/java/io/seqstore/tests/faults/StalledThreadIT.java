@@ -1,0 +1,51 @@
+package io.seqstore.tests.faults;
+
+import static io.seqstore.tests.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.workload.WorkloadOptions;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Requests through a node whose threads block, as on a blocked disk. */
+class StalledThreadIT {
+    @Test
+    void getTriesAnotherCopyAndWritesTimeOut() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start(
+                TestCluster.builder(3).withSetting("node.processors", "4"), new WorkloadOptions())) {
+            scenario.stopWorkload();
+            String[] nodes = scenario.getDataNodesExcept();
+            JsonClient other = scenario.cluster.getClient(nodes[1]);
+            other.put("/events/_doc/1", "{}").requireSuccess();
+            scenario.cluster.waitForGreen();
+            other.post("/events/_flush").requireSuccess();
+            // The restart empties the cache of operations.
+            scenario.cluster.stopNodes(nodes[0]);
+            scenario.cluster.startNodes(nodes[0]);
+            scenario.cluster.waitForGreen();
+            JsonClient client = scenario.cluster.getClient(nodes[0]).withTimeout(Duration.ofSeconds(30));
+
+            scenario.injectFault(new Fault.StallAtStage("get.disk_read"), nodes[0]);
+            assertThat(client.get("/events/_doc/1?preference=_only_nodes:" + nodes[0])
+                            .text())
+                    .contains("did not read its copy");
+            assertThat(client.get("/events/_doc/1").status()).isEqualTo(200);
+
+            scenario.injectFault(new Fault.StallAtStage("promotion.started"), nodes[0]);
+            other.put("/promoted?wait_for_active_shards=0", "{\"settings\":{\"number_of_shards\":24}}");
+            waitUntil(
+                    "the node is not ready",
+                    () -> client.get("/_health/ready").text().contains("stalled"));
+            assertThat(client.put("/events/_doc/late?timeout=1s", "{}").status())
+                    .isEqualTo(503);
+
+            scenario.injectFault(new Fault.None(), nodes[0]);
+            scenario.cluster.waitForGreen();
+            client.put("/events/_doc/2", "{}").requireSuccess();
+            assertThat(client.get("/events/_doc/late").status()).isEqualTo(404);
+        }
+    }
+}

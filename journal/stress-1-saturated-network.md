@@ -15,3 +15,22 @@ keeps waiting, so a failover causes no 429.
 **Cost.** No message changes. While replication alone fills a link, forwarded writes on it get 429.
 
 **Test.** `TransportTest.sendsLowPriorityRequestsLastUnlessTheyExpireOrAreCancelled`.
+
+## Many shards
+
+With 45 shards, writes continued, but healthy copies were still removed as slow (50 removals and 6 to 52 resignations per run). Each shard may start one
+write beyond the limit of its loop, so the queues held seconds of batches, and acknowledgments waited behind them.
+
+| Change, cumulative | Removals | Resignations |
+|---|---|---|
+| A write waits at admission while 2 MiB are queued for a replica, on a link that makes progress | 50 and 94 | 2 and 43 |
+| Such queues to two peers count as overload | 42 | 0 |
+| Instead, 500 ms of uninterrupted backlog to two peers count as overload | 0 | 0 |
+
+Each value is one run of 50 s on a busy machine. The first change bounds the queues whatever the number of shards, but the sockets' own buffers still
+delay a round trip by over a second. The second missed links that were full of forwarded writes, which are not counted in bytes. Holding writes for a stalled link
+too would keep their shards from noticing the silent replica.
+
+**Cost.** While several links are congested, a replica that is cut off is removed after 8 s, as under any overload.
+
+**Test.** `InFlightLimiterTest.idleShardWaitsForItsSaturatedLink`, `TransportTest.reportsALinkAsCongestedOnlyWhileItMakesProgress`.

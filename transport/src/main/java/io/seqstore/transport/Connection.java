@@ -36,6 +36,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private volatile @Nullable Channel writableChannel;
     private volatile long lastWriteNanos;
 
+/** When frames last remained after a write, and since when they have after every write. */
+private volatile long lastBacklogNanos;
+private volatile long firstBacklogNanos;
+private boolean hasBacklog;
+
     abstract void handleFrame(ChannelHandlerContext context, Frame frame);
 
     int getMaxPayloadBytes() {
@@ -95,7 +100,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         return queuedBytes.get() >= SATURATION_BYTES && System.nanoTime() - lastWriteNanos < PROGRESS_TIMEOUT_NANOS;
     }
 
-    final boolean hasStartedWriting() {
+    /** Returns whether frames of either priority have recently waited for long, while the socket made progress. */
+final boolean isCongested() { long lastNanos = lastBacklogNanos; return lastNanos - firstBacklogNanos >= PROGRESS_TIMEOUT_NANOS && System.nanoTime() - lastNanos < 2 * PROGRESS_TIMEOUT_NANOS; }
+
+final boolean hasStartedWriting() {
         return writableChannel != null;
     }
 
@@ -121,6 +129,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         if (buffer != null) {
             lastWriteNanos = System.nanoTime();
+boolean hadBacklog = hasBacklog;
+hasBacklog = !queue.isEmpty() || !deferredRequests.isEmpty();
+if (hasBacklog) { firstBacklogNanos = hadBacklog ? firstBacklogNanos : lastWriteNanos; lastBacklogNanos = lastWriteNanos; }
             boolean isBacklogged = !channel.isWritable();
             channel.writeAndFlush(buffer, channel.voidPromise());
             onFramesWritten(channel);

@@ -267,9 +267,9 @@ public final class Transport implements AutoCloseable {
         return connection != null && connection.isSaturated();
     }
 
-    public long countSaturatedLinks(Lane lane) {
+    public long countCongestedLinks(Lane lane) {
         return connections.entrySet().stream()
-                .filter(entry -> entry.getKey().lane == lane && entry.getValue().isSaturated())
+                .filter(entry -> entry.getKey().lane == lane && entry.getValue().isCongested())
                 .count();
     }
 

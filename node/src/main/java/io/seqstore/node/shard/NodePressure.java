@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backlogPercent the indexing backlog as a percentage of its bound
  * @param floodStageReason the error text while the disk is at its flood-stage watermark
- * @param cpuStarved a shard thread spends most of its time waiting for a processor, or the links to several peers are saturated
+ * @param cpuStarved a shard thread spends most of its time waiting for a processor, or the links to several peers are congested
  */
 public record NodePressure(int backlogPercent, @Nullable String floodStageReason, boolean cpuStarved) {
     public static final NodePressure NONE = new NodePressure(0, null, false);

@@ -141,9 +141,9 @@ public final class PressureMonitor {
         floodStageReason = reason;
     }
 
-    /** One saturated link can be a fault of its peer, but several are overload, which peers must tolerate like starvation. */
+    /** One congested link can be a fault of its peer, but several are overload, which peers must tolerate like starvation. */
     void setCpuStarved(boolean starved) {
-        cpuStarved = starved || peers.getTransport().countSaturatedLinks(Lane.DATA) > 1;
+        cpuStarved = starved || peers.getTransport().countCongestedLinks(Lane.DATA) > 1;
     }
 
     void recordPeerPressure(String nodeName, NodePressure pressure) {

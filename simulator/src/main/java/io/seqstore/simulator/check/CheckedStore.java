@@ -37,6 +37,7 @@ public final class CheckedStore implements CopyStore {
     private final NavigableMap<Long, Long> firstSeqNosByUnsyncedPosition = new TreeMap<>();
     private ShardModel model;
     private long globalCheckpoint;
+private long readBatchCount;
     private @Nullable CopyStatus lastStatus;
 
     /** The local checkpoint of {@link #lastStatus}, or the slot before a void below it that an operation has replaced since. */
@@ -214,7 +215,7 @@ public final class CheckedStore implements CopyStore {
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
         try {
-            return store.readBatches(fromSeqNo, toSeqNo, maxBytes);
+            List<Batch> batches = store.readBatches(fromSeqNo, toSeqNo, maxBytes); readBatchCount += batches.size(); return batches;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -261,4 +262,6 @@ public final class CheckedStore implements CopyStore {
         }
         return operations;
     }
+
+public long getReadBatchCount() { return readBatchCount; }
 }

@@ -1,5 +1,6 @@
 package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,6 +87,18 @@ assertThatThrownBy(() -> assertThat(results.hasFailures()).isFalse()).isInstance
     }
 
     @Test
+void retryReadsFewBatchesOfOtherRequests() {
+  Runnable repair = network.blockLink(primary.getName(), SimulatedClient.ADDRESS);
+  Reply<WriteResults> reply = sendWrite(Collections.nCopies(50, WriteItem.of(WriteAction.CREATE, "a", null)));
+  for (int number = 0; number < 50; number++) { startWrite(WriteAction.INDEX, "other-" + number); }
+  long previousCount = primary.getProcess().findStore(shardId).getReadBatchCount();
+
+  repair.run();
+  assertThat(awaitResult(reply).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
+  assertThat(primary.getProcess().findStore(shardId).getReadBatchCount() - previousCount).isBetween(1L, 5L);
+}
+
+@Test
     void primaryStampsNothingMoreWhileATimedOutWriteIsUnstable() {
         controller.setQuorum(false);
         replicaA.getProcess().setPaused(true);

@@ -36,10 +36,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private volatile @Nullable Channel writableChannel;
     private volatile long lastWriteNanos;
 
-/** When frames last remained after a write, and since when they have after every write. */
-private volatile long lastBacklogNanos;
-private volatile long firstBacklogNanos;
-private boolean hasBacklog;
+    /** When frames last remained after a write, and since when they have after every write. */
+    private volatile long lastBacklogNanos;
+
+    private volatile long firstBacklogNanos;
+    private boolean hasBacklog;
 
     abstract void handleFrame(ChannelHandlerContext context, Frame frame);
 
@@ -101,9 +102,13 @@ private boolean hasBacklog;
     }
 
     /** Returns whether frames of either priority have recently waited for long, while the socket made progress. */
-final boolean isCongested() { long lastNanos = lastBacklogNanos; return lastNanos - firstBacklogNanos >= PROGRESS_TIMEOUT_NANOS && System.nanoTime() - lastNanos < 2 * PROGRESS_TIMEOUT_NANOS; }
+    final boolean isCongested() {
+        long lastNanos = lastBacklogNanos;
+        return lastNanos - firstBacklogNanos >= PROGRESS_TIMEOUT_NANOS
+                && System.nanoTime() - lastNanos < 2 * PROGRESS_TIMEOUT_NANOS;
+    }
 
-final boolean hasStartedWriting() {
+    final boolean hasStartedWriting() {
         return writableChannel != null;
     }
 
@@ -129,9 +134,12 @@ final boolean hasStartedWriting() {
         }
         if (buffer != null) {
             lastWriteNanos = System.nanoTime();
-boolean hadBacklog = hasBacklog;
-hasBacklog = !queue.isEmpty() || !deferredRequests.isEmpty();
-if (hasBacklog) { firstBacklogNanos = hadBacklog ? firstBacklogNanos : lastWriteNanos; lastBacklogNanos = lastWriteNanos; }
+            boolean hadBacklog = hasBacklog;
+            hasBacklog = !queue.isEmpty() || !deferredRequests.isEmpty();
+            if (hasBacklog) {
+                firstBacklogNanos = hadBacklog ? firstBacklogNanos : lastWriteNanos;
+                lastBacklogNanos = lastWriteNanos;
+            }
             boolean isBacklogged = !channel.isWritable();
             channel.writeAndFlush(buffer, channel.voidPromise());
             onFramesWritten(channel);

@@ -37,7 +37,7 @@ public final class CheckedStore implements CopyStore {
     private final NavigableMap<Long, Long> firstSeqNosByUnsyncedPosition = new TreeMap<>();
     private ShardModel model;
     private long globalCheckpoint;
-private long readBatchCount;
+    private long readBatchCount;
     private @Nullable CopyStatus lastStatus;
 
     /** The local checkpoint of {@link #lastStatus}, or the slot before a void below it that an operation has replaced since. */
@@ -215,7 +215,9 @@ private long readBatchCount;
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
         try {
-            List<Batch> batches = store.readBatches(fromSeqNo, toSeqNo, maxBytes); readBatchCount += batches.size(); return batches;
+            List<Batch> batches = store.readBatches(fromSeqNo, toSeqNo, maxBytes);
+            readBatchCount += batches.size();
+            return batches;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -263,5 +265,7 @@ private long readBatchCount;
         return operations;
     }
 
-public long getReadBatchCount() { return readBatchCount; }
+    public long getReadBatchCount() {
+        return readBatchCount;
+    }
 }

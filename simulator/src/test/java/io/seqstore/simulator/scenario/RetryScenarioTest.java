@@ -1,8 +1,7 @@
 package io.seqstore.simulator.scenario;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteAction;
@@ -14,6 +13,7 @@ import io.seqstore.replication.port.ReplicationLimits;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedClient;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,13 +57,13 @@ class RetryScenarioTest extends Scenario {
     }
 
     /** The open bug known-57. */
-@Test
-void retriedUpsertHasNoDefiniteOutcomeAfterTheDeleteBeforeItIsRolledBack() {
-WriteResults results = retryAfterRolledBackDelete(WriteAction.UPDATE);
-assertThatThrownBy(() -> assertThat(results.hasFailures()).isFalse()).isInstanceOf(AssertionError.class);
-}
+    @Test
+    void retriedUpsertHasNoDefiniteOutcomeAfterTheDeleteBeforeItIsRolledBack() {
+        WriteResults results = retryAfterRolledBackDelete(WriteAction.UPDATE);
+        assertThatThrownBy(() -> assertThat(results.hasFailures()).isFalse()).isInstanceOf(AssertionError.class);
+    }
 
-@Test
+    @Test
     void retryDoesNotExecuteAgainAfterItsRequestIdHasExpired() {
         WriteRequest request = new WriteRequest.Builder()
                 .addItem(WriteItem.of(WriteAction.INDEX, "a", null), new byte[1])
@@ -87,18 +87,21 @@ assertThatThrownBy(() -> assertThat(results.hasFailures()).isFalse()).isInstance
     }
 
     @Test
-void retryReadsFewBatchesOfOtherRequests() {
-  Runnable repair = network.blockLink(primary.getName(), SimulatedClient.ADDRESS);
-  Reply<WriteResults> reply = sendWrite(Collections.nCopies(50, WriteItem.of(WriteAction.CREATE, "a", null)));
-  for (int number = 0; number < 50; number++) { startWrite(WriteAction.INDEX, "other-" + number); }
-  long previousCount = primary.getProcess().findStore(shardId).getReadBatchCount();
+    void retryReadsFewBatchesOfOtherRequests() {
+        Runnable repair = network.blockLink(primary.getName(), SimulatedClient.ADDRESS);
+        Reply<WriteResults> reply = sendWrite(Collections.nCopies(50, WriteItem.of(WriteAction.CREATE, "a", null)));
+        for (int number = 0; number < 50; number++) {
+            startWrite(WriteAction.INDEX, "other-" + number);
+        }
+        long previousCount = primary.getProcess().findStore(shardId).getReadBatchCount();
 
-  repair.run();
-  assertThat(awaitResult(reply).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
-  assertThat(primary.getProcess().findStore(shardId).getReadBatchCount() - previousCount).isBetween(1L, 5L);
-}
+        repair.run();
+        assertThat(awaitResult(reply).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
+        assertThat(primary.getProcess().findStore(shardId).getReadBatchCount() - previousCount)
+                .isBetween(1L, 5L);
+    }
 
-@Test
+    @Test
     void primaryStampsNothingMoreWhileATimedOutWriteIsUnstable() {
         controller.setQuorum(false);
         replicaA.getProcess().setPaused(true);

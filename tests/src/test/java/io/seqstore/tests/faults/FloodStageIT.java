@@ -31,18 +31,25 @@ class FloodStageIT {
             assertThat(scenario.getRejectedBulkCount()).isZero();
             assertThat(getHealth(client)).isEqualTo("yellow");
             client.put("/created-at-flood-stage/_doc/1", Map.of()).requireSuccess();
-client.put("/deletable-while-full", Map.of("settings", Map.of("number_of_replicas", 0, "number_of_shards", 2))).requireSuccess();
-for (int id = 0; id < 20; id++) { client.put("/deletable-while-full/_doc/" + id + "?refresh=true", Map.of()).requireSuccess(); }
+            client.put(
+                            "/deletable-while-full",
+                            Map.of("settings", Map.of("number_of_replicas", 0, "number_of_shards", 2)))
+                    .requireSuccess();
+            for (int id = 0; id < 20; id++) {
+                client.put("/deletable-while-full/_doc/" + id + "?refresh=true", Map.of())
+                        .requireSuccess();
+            }
 
             scenario.injectFault(new Fault.NearlyFullDisk(), others[0]);
             waitUntil("writes are refused", () -> writeDocument(client).status() == 429);
             assertThat(writeDocument(client).text()).contains(others[0], "flood-stage", "retained_history_bytes=");
             assertThat(getHealth(client)).isEqualTo("red");
-// Only the shard on the node with free space accepts its deletions.
-JsonResponse deletion = client.post("/deletable-while-full/_delete_by_query", Map.of("query", Map.of("match_all", Map.of())));
-assertThat(deletion.getJson().path("deleted").asInt()).isBetween(1, 19);
-assertThat(deletion.status()).isEqualTo(503);
-client.delete("/deletable-while-full").requireSuccess();
+            // Only the shard on the node with free space accepts its deletions.
+            JsonResponse deletion = client.post(
+                    "/deletable-while-full/_delete_by_query", Map.of("query", Map.of("match_all", Map.of())));
+            assertThat(deletion.getJson().path("deleted").asInt()).isBetween(1, 19);
+            assertThat(deletion.status()).isEqualTo(503);
+            client.delete("/deletable-while-full").requireSuccess();
             String bulk = "{\"index\":{\"_id\":\"1\"}}\n{}\n";
             assertThat(client.post("/created-at-flood-stage/_bulk", bulk).status())
                     .isEqualTo(429);

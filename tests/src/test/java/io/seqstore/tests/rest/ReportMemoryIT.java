@@ -69,11 +69,13 @@ class ReportMemoryIT {
                 .toList();
     }
 
-@Test
-void chargesTheResponseOfMetrics() throws Exception {
-try (TestCluster cluster = TestCluster.builder(1).withSetting("http.max_in_flight_read_bytes", "2kb").start()) {
-RestChecker checker = new RestChecker(cluster.getClient());
-checker.checkError("GET /metrics", 429, "too large");
-}
-}
+    @Test
+    void chargesTheResponseOfMetrics() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("http.max_in_flight_read_bytes", "2kb")
+                .start()) {
+            RestChecker checker = new RestChecker(cluster.getClient());
+            checker.checkError("GET /metrics", 429, "too large");
+        }
+    }
 }

@@ -267,23 +267,25 @@ class RestoreIT {
     }
 
     @Test
-void refusesATemplateThatOverlapsAStoredOne() {
-  Map<String, Object> template = Map.of("index_patterns", List.of("app-*"), "priority", 500);
-  client.put("/_index_template/old", template).requireSuccess();
-  client.put("/events", null).requireSuccess();
-  createSnapshot("templates", "events");
-  client.delete("/events").requireSuccess();
-  client.delete("/_index_template/old").requireSuccess();
-  client.put("/_index_template/new", template).requireSuccess();
+    void refusesATemplateThatOverlapsAStoredOne() {
+        Map<String, Object> template = Map.of("index_patterns", List.of("app-*"), "priority", 500);
+        client.put("/_index_template/old", template).requireSuccess();
+        client.put("/events", null).requireSuccess();
+        createSnapshot("templates", "events");
+        client.delete("/events").requireSuccess();
+        client.delete("/_index_template/old").requireSuccess();
+        client.put("/_index_template/new", template).requireSuccess();
 
-  assertThat(restoreSnapshot("templates", Map.of("include_global_state", true)).text()).contains("with the same priority=500");
-  assertThat(client.get("/events").status()).isEqualTo(404);
-  client.delete("/_index_template/new").requireSuccess();
-  client.put("/_index_template/old", template).requireSuccess();
-  restoreSnapshot("templates", Map.of("include_global_state", true)).requireSuccess();
-}
+        assertThat(restoreSnapshot("templates", Map.of("include_global_state", true))
+                        .text())
+                .contains("with the same priority=500");
+        assertThat(client.get("/events").status()).isEqualTo(404);
+        client.delete("/_index_template/new").requireSuccess();
+        client.put("/_index_template/old", template).requireSuccess();
+        restoreSnapshot("templates", Map.of("include_global_state", true)).requireSuccess();
+    }
 
-private List<String> createSnapshot(String name, String indices) {
+    private List<String> createSnapshot(String name, String indices) {
         return client.put(REPOSITORY + "/" + name + WAIT, Map.of("indices", indices))
                 .requireSuccess()
                 .at("/snapshot/indices")

@@ -49,7 +49,7 @@ final class ServerCommand implements Callable<Integer> {
                         },
                         "shutdown-hook"));
         // The JDK reads its time zones once, and could not during a shortage of file descriptors.
-        ZoneRulesProvider.getVersions("UTC");
+        var _ = ZoneRulesProvider.getVersions("UTC");
         ServerSupervisor supervisor = new ServerSupervisor(new Settings(values));
         stopAction.set(supervisor::stopBeforeExit);
         // A healthy process ends through a signal, which runs the hook.

@@ -30,26 +30,22 @@ class FloodStageIT {
             scenario.waitForWrites();
             assertThat(scenario.getRejectedBulkCount()).isZero();
             assertThat(getHealth(client)).isEqualTo("yellow");
-            client.put("/created-at-flood-stage/_doc/1", Map.of()).requireSuccess();
-            client.put(
-                            "/deletable-while-full",
-                            Map.of("settings", Map.of("number_of_replicas", 0, "number_of_shards", 2)))
-                    .requireSuccess();
-            for (int id = 0; id < 20; id++) {
-                client.put("/deletable-while-full/_doc/" + id + "?refresh=true", Map.of())
-                        .requireSuccess();
-            }
+            client.put("/created-at-flood-stage/_doc/1?refresh=true", Map.of()).requireSuccess();
 
             scenario.injectFault(new Fault.NearlyFullDisk(), others[0]);
             waitUntil("writes are refused", () -> writeDocument(client).status() == 429);
             assertThat(writeDocument(client).text()).contains(others[0], "flood-stage", "retained_history_bytes=");
             assertThat(getHealth(client)).isEqualTo("red");
-            // Only the shard on the node with free space accepts its deletions.
+            // Only this index, on the one node with free space, accepts its deletion.
+            client.put("/deletable", Map.of("settings", Map.of("number_of_replicas", 0)))
+                    .requireSuccess();
+            client.put("/deletable/_doc/1?refresh=true", Map.of()).requireSuccess();
             JsonResponse deletion = client.post(
-                    "/deletable-while-full/_delete_by_query", Map.of("query", Map.of("match_all", Map.of())));
-            assertThat(deletion.getJson().path("deleted").asInt()).isBetween(1, 19);
+                    "/deletable,created-at-flood-stage/_delete_by_query",
+                    Map.of("query", Map.of("match_all", Map.of())));
+            assertThat(deletion.getJson().path("deleted").asInt()).isOne();
             assertThat(deletion.status()).isEqualTo(503);
-            client.delete("/deletable-while-full").requireSuccess();
+            client.delete("/deletable").requireSuccess();
             String bulk = "{\"index\":{\"_id\":\"1\"}}\n{}\n";
             assertThat(client.post("/created-at-flood-stage/_bulk", bulk).status())
                     .isEqualTo(429);

@@ -10,7 +10,9 @@ several times. Nothing bounded the total.
 buffers of the exact size. `MetadataSizeLimit` refuses growth past 1/24 of the leader's heap. Deletions and the dynamic
 fields of acknowledged writes are not refused, and small changes have a reserve.
 
-**Remains.** A directory that release 0.2.0 has filled is still read whole, so it can need more heap until the upgrade is
-finalized. Before that, every index counts its whole mapping.
+**Remains.** A cluster that release 0.2.0 filled until its controllers crashed does not start with the same heap: with a log of
+110 MB, two of three controllers with 512 MB still exit. With 2 GB they start, delete indices and finalize. Below level 2 a
+snapshot must stay readable for 0.2.0, and the store, MicroRaft and the publisher each hold it whole. Buffers of the exact size
+were not enough; a fix needs all three to stream it.
 
-**Test.** `MetadataMemoryIT`; `MappingCodecTest`.
+**Test.** `MetadataMemoryIT`; `MappingCodecTest`; `LargeMetadataUpgradeIT`, which is expected to fail.

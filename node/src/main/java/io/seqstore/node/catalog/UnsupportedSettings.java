@@ -1,9 +1,13 @@
 package io.seqstore.node.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.settings.Setting;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,6 +73,23 @@ public final class UnsupportedSettings {
                         || storedKeys.stream().anyMatch(stored -> stored.startsWith(key + ".")))) {
             throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
         }
+    }
+
+    /** Throws a status 400 error if {@code update} grows {@code stored} past what one transaction, such as a restore, can carry. */
+    public static void rejectOversizedUpdate(Map<String, String> stored, Map<String, String> update) {
+        Map<String, String> updated = new HashMap<>(stored);
+        updated.putAll(update);
+        long sizeBytes = computeSizeBytes(updated);
+        if (sizeBytes > MetadataChange.MAX_TRANSACTION_BYTES && sizeBytes > computeSizeBytes(stored)) {
+            throw StoreException.ofIllegalArgument("the settings of the index would have " + sizeBytes
+                    + " bytes, above the limit of " + MetadataChange.MAX_TRANSACTION_BYTES);
+        }
+    }
+
+    private static long computeSizeBytes(Map<String, String> settings) {
+        return settings.entrySet().stream()
+                .mapToLong(entry -> (entry.getKey() + entry.getValue()).getBytes(UTF_8).length)
+                .sum();
     }
 
     static void rejectPolicyActions(JsonNode policy) {

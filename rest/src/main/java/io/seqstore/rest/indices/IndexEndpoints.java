@@ -243,6 +243,7 @@ public final class IndexEndpoints {
         boolean isConfirmed = changeIndices(request, (_, index) -> {
             removedKeys.forEach(key ->
                     UnsupportedSettings.rejectReset(index.settings().getValues().keySet(), key));
+            UnsupportedSettings.rejectOversizedUpdate(index.settings().getValues(), values);
             IndexPlanner.authorizeSuccessors(
                     index.settings().getValues().getOrDefault(IndexPlanner.PROVIDED_NAME_KEY, index.name()),
                     values,

@@ -78,6 +78,16 @@ class MetadataMemoryIT {
                 "exceeds the limit");
     }
 
+    @Test
+    void refusesSettingsPastTheLimitOfOneIndex() {
+        node.sendRequest("PUT /tenant {'settings':{'number_of_replicas':0}}");
+        String request = "PUT /tenant/_settings {'index.merge.key%d':'" + "x".repeat(900_000) + "'}";
+        IntStream.range(0, 4).forEach(number -> node.sendRequest(request.formatted(number)));
+
+        node.checkError(request.formatted(4), 400, "the settings of the index");
+        node.sendRequest("PUT /tenant/_settings {'index.merge.key0':null}");
+    }
+
     private void restartNode() throws Exception {
         cluster.killNodes("node-1");
         cluster.startNodes("node-1");

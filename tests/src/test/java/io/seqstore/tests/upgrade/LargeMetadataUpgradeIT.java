@@ -1,0 +1,55 @@
+package io.seqstore.tests.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.KnownBug;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.harness.TestTools;
+import io.seqstore.tests.http.JsonClient;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Release 0.2.0 wrote the mapping of a template once per index. The fill uses a larger heap, so that it does not crash. */
+class LargeMetadataUpgradeIT {
+    @Test
+    void deletesAnIndexOfMetadataThatThePreviousReleaseFilled(@TempDir Path directory) throws Exception {
+        Path testClasses = Path.of(
+                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path optionsFile = Files.writeString(directory.resolve("options"), "-Xmx1g");
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withClassPath(
+                        TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses)
+                .withJvmOption("-XX:VMOptionsFile=" + optionsFile)
+                .start()) {
+            JsonClient client = cluster.getClient("node-1");
+            client.put(
+                            "/_template/large",
+                            Map.of(
+                                    "index_patterns",
+                                    "large-*",
+                                    "mappings",
+                                    Map.of("_meta", Map.of("text", "x".repeat(900_000)))))
+                    .requireSuccess();
+            for (int number = 0; number < 60; number++) {
+                client.put("/large-" + number, null).requireSuccess();
+            }
+            cluster.stopNodes("node-1");
+            Files.writeString(optionsFile, "-Xmx192m");
+            cluster.setClassPath("node-1", System.getProperty("java.class.path"));
+
+            cluster.launchNodes("node-1");
+            Polling.waitUntil(
+                    "the node has exited or deleted an index",
+                    () -> !cluster.isRunning("node-1")
+                            || client.delete("/large-0").isSuccessful());
+
+            String log = cluster.readLog("node-1");
+            KnownBug.expectFailure("controller-7", () -> assertThat(log).doesNotContain("OutOfMemoryError"));
+        }
+    }
+}

@@ -65,7 +65,8 @@ public final class Server implements AutoCloseable {
     private final Node node;
     private final HttpServices services;
     private final LifecycleService lifecycle;
-    private final HttpServer httpServer;
+    private final SnapshotService snapshots;
+private final HttpServer httpServer;
     private final CompletableFuture<Boolean> membership = new CompletableFuture<>();
 
     /** Validates {@code settings} and returns once the node listens for HTTP. It joins its cluster in the background. */
@@ -98,6 +99,7 @@ public final class Server implements AutoCloseable {
                 RequestResources.createForReads(limits, processorCount),
                 new HttpStatistics(),
                 node.getTransport().getBusyPolling());
+        snapshots = new SnapshotService(node, catalog);
         registerEndpoints(catalog, rollover, revocations);
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
@@ -132,7 +134,7 @@ public final class Server implements AutoCloseable {
         new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
         SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
         new SecurityEndpoints(metadataAccess, revocations).register(router);
-        new SnapshotEndpoints(new SnapshotService(node, catalog)).register(router);
+        new SnapshotEndpoints(snapshots).register(router);
         new AliasEndpoints(catalog).register(router);
         new TemplateEndpoints(metadataAccess).register(router);
         new DataStreamEndpoints(catalog, rollover).register(router);
@@ -185,6 +187,7 @@ public final class Server implements AutoCloseable {
         lifecycle.close();
         node.leaveCluster();
         httpServer.close();
+snapshots.close();
         node.close();
         services.writeResources().workers().shutdown();
         services.readResources().workers().shutdown();

@@ -82,7 +82,11 @@ public final class DistributedSearch implements AutoCloseable {
         return request.indices().stream().map(IndexMetadata::name).toList();
     }
 
-    void setScrollKeepAlive(Duration keepAlive) {
+    int getShardCount() {
+return targets.size();
+}
+
+void setScrollKeepAlive(Duration keepAlive) {
         scrollKeepAlive = keepAlive;
     }
 

@@ -128,7 +128,7 @@ final class QueryHandler {
             result.writeTo(response);
             int hitCount = result.getHits().size();
 
-            context.isRetained = request.isScroll();
+            if (request.isScroll()) { runner.contexts().retainAsScroll(context); }
             context.setKeepAlive(request.keepAlive());
             // The body's timeout limits only the query phase.
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * registry and each running request hold one reference; the views close with the last. Thread-safe.
  */
 final class SearchContext {
+    /** The heap of one shard's view on its data node, or of its state on the coordinator of a scroll. */
+    static final long BYTES_PER_SHARD = 1024;
+
 
     final Map<Integer, ShardView> viewsByShardIndex;
 
@@ -27,6 +30,7 @@ final class SearchContext {
     private volatile Duration keepAlive = Duration.ZERO;
     private volatile long expiryNanos;
     private SearchTask task;
+private @Nullable SearchTask reservation;
     private @Nullable SearchSource pendingFetch;
     private int referenceCount = 2;
 
@@ -40,6 +44,16 @@ final class SearchContext {
     void setKeepAlive(Duration keepAlive) {
         this.keepAlive = keepAlive;
         expiryNanos = System.nanoTime() + keepAlive.toNanos();
+    }
+
+    /** Lets the context outlive its request. Throws status 429 if {@code budget} has no room for its views. */
+    synchronized void retainViews(SearchTask.Budget budget) {
+        if (reservation == null) {
+            SearchTask newReservation = new SearchTask(budget, Duration.ZERO);
+            newReservation.reserveBytes(BYTES_PER_SHARD * viewsByShardIndex.size());
+            reservation = newReservation;
+        }
+        isRetained = true;
     }
 
     boolean isExpired() {
@@ -102,6 +116,7 @@ final class SearchContext {
     synchronized void releaseReference() {
         if (--referenceCount == 0) {
             task.close();
+if (reservation != null) { reservation.close(); }
             if (lender != null) {
                 lender.releaseReference();
             } else {

@@ -53,14 +53,18 @@ final class SearchContexts {
         return context;
     }
 
-    /** Throws status 429 if {@code maxCount} points in time are open. */
+    void retainAsScroll(SearchContext context) {
+context.retainViews(budget);
+}
+
+/** Throws status 429 if {@code maxCount} points in time are open. */
     synchronized void retainAsPointInTime(SearchContext context, Duration keepAlive, int maxCount) {
         if (contexts.values().stream().filter(other -> other.isPointInTime).count() >= maxCount) {
             throw StoreException.ofOverload("this node has [" + maxCount
                     + "] open points in time, the limit of [search.max_open_scroll_context]");
         }
-        context.isPointInTime = true;
-        context.isRetained = true;
+        context.retainViews(budget);
+context.isPointInTime = true;
         context.setKeepAlive(keepAlive);
     }
 

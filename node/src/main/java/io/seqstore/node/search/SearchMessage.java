@@ -21,7 +21,8 @@ enum SearchMessage {
     LIST_SCROLL_INDICES,
     REPORT_LOST_PAGE,
     OPEN_POINT_IN_TIME,
-    CLOSE_POINT_IN_TIME;
+    CLOSE_POINT_IN_TIME,
+READ_SOURCES;
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 

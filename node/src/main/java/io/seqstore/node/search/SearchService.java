@@ -77,7 +77,7 @@ public final class SearchService implements AutoCloseable {
                 MAX_CONCURRENT_SEARCH_COUNT + 2 * maxScrollCount,
                 new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
         scrolls = new Scrolls(peers, this::createTask, maxScrollCount);
-        LocalViews views = new LocalViews(peers::getMetadata, copies, indexing);
+        LocalViews views = new LocalViews(peers::getMetadata, copies, indexing, new RemoteSources(peers, copies));
         ViewRenewer renewer =
                 new ViewRenewer(views, System::nanoTime, System::currentTimeMillis, new CoalescingTimer(timer));
         fieldTypes = indexing.getFieldTypes();
@@ -173,7 +173,7 @@ public final class SearchService implements AutoCloseable {
         }
         long bodyLength = request.body().toString().length();
         return scrolls.registerScroll(
-                search, request.scrollKeepAlive(), QueryHandler.PARSED_BYTES_PER_BODY_BYTE * bodyLength);
+                search, request.scrollKeepAlive(), QueryHandler.PARSED_BYTES_PER_BODY_BYTE * bodyLength + SearchContext.BYTES_PER_SHARD * search.getShardCount());
     }
 
     /** Returns a search whose pages the caller requests itself. It must be closed. */

@@ -1,4 +1,5 @@
 package io.seqstore.node.search;
+import io.seqstore.node.shard.LocalCopy;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -11,11 +12,22 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** A view of a local copy with the history that holds its sources. The open view keeps compaction from dropping them. */
-record ShardView(SearchView view, IndexMetadata index, Supplier<List<String>> indexNames, History history)
+record ShardView(SearchView view, IndexMetadata index, Supplier<List<String>> indexNames, LocalCopy copy, RemoteSources remoteSources)
         implements AutoCloseable {
     List<StoredDocument> loadDocuments(long[] seqNos) {
+        try {
+            return loadLocalDocuments(seqNos);
+        } catch (StoreException failure) {
+            if (failure.getStatus() != 503 || failure.getType().equals(History.REPLACED_ERROR_TYPE)) {
+                throw failure;
+            }
+            return remoteSources.loadDocuments(copy.shardId(), copy.historyId(), seqNos);
+        }
+    }
+
+    private List<StoredDocument> loadLocalDocuments(long[] seqNos) {
         List<StoredDocument> documents = new ArrayList<>(seqNos.length);
-        for (StoredOperation stored : history.readOperations(seqNos)) {
+        for (StoredOperation stored : copy.history().readOperations(seqNos)) {
             if (stored == null) {
                 throw StoreException.ofUnavailableShard(
                         "a copy of index [" + index.name() + "] no longer holds seqNo=" + seqNos[documents.size()]);

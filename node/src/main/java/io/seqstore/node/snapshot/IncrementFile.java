@@ -1,4 +1,7 @@
 package io.seqstore.node.snapshot;
+import io.seqstore.common.batch.OperationType;
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import static java.util.Objects.requireNonNull;
 
@@ -74,11 +77,20 @@ final class IncrementFile {
         }
     }
 
-    /** Returns whether every increment of {@code shard} can be read and has its checksums. */
-    static boolean isIntact(Repository repository, Snapshot.Shard shard) {
+    /**
+     * Returns whether every increment of {@code shard} has its checksums, and none has a delete up to {@code
+     * unreplayableSeqNo}. The copy has dropped the source of such a document, so a new snapshot must not hold it.
+     */
+    static boolean isReusable(Repository repository, Snapshot.Shard shard, long unreplayableSeqNo) {
         try {
-            readBatches(repository, shard, _ -> {});
-            return true;
+            AtomicBoolean hasErasedSource = new AtomicBoolean();
+            readBatches(repository, shard, batch -> {
+                int endIndex = batch.isAppendOnly() ? 0 : batch.findCeilingIndex(unreplayableSeqNo + 1);
+                if (IntStream.range(0, endIndex).anyMatch(index -> batch.getType(index) == OperationType.DELETE)) {
+                    hasErasedSource.set(true);
+                }
+            });
+            return !hasErasedSource.get();
         } catch (IOException | CorruptDataException failure) {
             LOGGER.warn("an earlier snapshot is damaged, so its shard is copied in full: {}", failure.toString());
             return false;

@@ -1,4 +1,7 @@
 package io.seqstore.node.snapshot;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.io.Closeable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -48,13 +51,17 @@ public final class Repository {
     private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(30);
     private static final Disk DISK = new LocalDisk();
 
-    /** All listings of a process together hold one description. */
-    private static final Object LISTING_LOCK = new Object();
+    private static final Map<Path, Monitors> MONITORS = new ConcurrentHashMap<>();
+
+/** Per directory, so that a hung mount blocks no other. Its listings together hold one description. */
+private record Monitors(Object listings, Object lockAttempts) {}
 
     private final Path directory;
+private final Monitors monitors;
 
     private Repository(Path directory) {
         this.directory = directory;
+monitors = MONITORS.computeIfAbsent(directory, _ -> new Monitors(new Object(), new Object()));
     }
 
     /** Opens {@code location}, which must lie within one of {@code allowedRoots}. A relative location starts at the first. */
@@ -141,7 +148,7 @@ public final class Repository {
         for (String name : listSnapshotNames()) {
             try {
                 if (nameFilter.test(name)) {
-                    synchronized (LISTING_LOCK) {
+                    synchronized (monitors.listings) {
                         Snapshot snapshot = readListedSnapshot(name);
                         consumer.accept(
                                 isInProgress(snapshot) ? callBlocking(() -> checkCoordinator(snapshot)) : snapshot);
@@ -163,7 +170,7 @@ public final class Repository {
 
     private Snapshot checkCoordinator(Snapshot inProgress) throws IOException {
 
-        synchronized (Repository.class) {
+        synchronized (monitors.lockAttempts) {
             try (DirectoryLock lock = DirectoryLock.tryAcquire(directory)) {
                 return lock == null ? inProgress : readEndedSnapshot(inProgress.name());
             } catch (FileSystemException failure) {
@@ -178,27 +185,58 @@ public final class Repository {
      * Deletes a snapshot, then the increments that no other snapshot needs. The others come from a listing that shows this
      * snapshot too, and each must be readable, so a failed look-up never passes for an empty repository.
      *
-     * @param restoredUuids the snapshots that are being restored
+     * @param restoredUuidsSupplier gives the snapshots whose restore in this cluster is incomplete
      */
-    void deleteSnapshot(String name, Set<String> restoredUuids) throws IOException {
+    void deleteSnapshot(String name, Supplier<Set<String>> restoredUuidsSupplier) throws IOException {
         callBlocking(() -> {
-            try (var _ = acquireLock()) {
+            try (var _ = acquireLock(); var snapshotLock = SnapshotLocks.tryAcquire(resolveSnapshotLock(name), false)) {
+                Set<String> restoredUuids = restoredUuidsSupplier.get();
                 List<String> otherNames = new ArrayList<>(listSnapshotNames());
                 if (!otherNames.remove(validateName(name))) {
                     throw createMissingError(name);
                 }
-                if (!restoredUuids.isEmpty()
-                        && restoredUuids.contains(readSnapshot(name).uuid())) {
+                if (snapshotLock == null || (!restoredUuids.isEmpty() && restoredUuids.contains(readSnapshot(name).uuid()))) {
                     throw new StoreException(
                             503,
                             "concurrent_snapshot_execution_exception",
                             "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
                 }
                 Files.delete(resolveSnapshot(name));
+Files.deleteIfExists(resolveSnapshotLock(name));
                 DISK.syncDirectory(getSnapshotDirectory());
                 return deleteUnusedIncrements(otherNames);
             }
         });
+    }
+
+    /** Keeps {@code snapshot} from being deleted, by any cluster, until the result is closed or the process ends. */
+    Closeable acquireRestoreLock(Snapshot snapshot) throws IOException {
+        return callBlocking(() -> {
+            createSnapshotLock(snapshot.name());
+            Closeable lock = SnapshotLocks.tryAcquire(resolveSnapshotLock(snapshot.name()), true);
+            if (lock == null) {
+                throw new StoreException(503, "concurrent_snapshot_execution_exception",
+                        "snapshot [" + snapshot.name() + "] is being deleted");
+            }
+            try {
+                if (!readSnapshot(snapshot.name()).uuid().equals(snapshot.uuid())) {
+                    throw createMissingError(snapshot.name());
+                }
+                return lock;
+            } catch (IOException | RuntimeException failure) {
+                lock.close();
+                throw failure;
+            }
+        });
+    }
+
+    /** Does nothing if the file exists or the repository is read-only. Snapshots of releases before 0.3.0 have none. */
+    private void createSnapshotLock(String name) throws IOException {
+        try {
+            Files.createFile(resolveSnapshotLock(name));
+        } catch (FileSystemException failure) {
+            LOGGER.debug("the lock file of snapshot [{}] was not created", name, failure);
+        }
     }
 
     /** Marks {@code snapshot} as failed, after freeing its space: a full repository could not store the description. The caller holds the lock. */
@@ -240,7 +278,7 @@ public final class Repository {
         return callBlocking(() -> {
             verifyId(null);
             DISK.createDirectories(getIncrementDirectory());
-            synchronized (Repository.class) {
+            synchronized (monitors.lockAttempts) {
                 DirectoryLock lock = DirectoryLock.tryAcquire(directory);
                 if (lock == null) {
                     throw new StoreException(
@@ -310,7 +348,8 @@ public final class Repository {
             Json.MAPPER.writeValue(json, snapshot);
         }
         callBlocking(() -> {
-            FileFormat.SNAPSHOT.writeFile(
+createSnapshotLock(snapshot.name());
+FileFormat.SNAPSHOT.writeFile(
                     DISK,
                     resolveSnapshot(snapshot.name()),
                     writer -> writer.writeByteArray(new byte[0]).writeByteArray(compressed.toByteArray()));
@@ -349,6 +388,10 @@ public final class Repository {
 
     private Path resolveSnapshot(String name) {
         return getSnapshotDirectory().resolve(validateName(name) + SNAPSHOT_SUFFIX);
+    }
+
+    private Path resolveSnapshotLock(String name) {
+        return getSnapshotDirectory().resolve(validateName(name) + ".lock");
     }
 
     private Path getSnapshotDirectory() {

@@ -29,7 +29,7 @@ final class RepositoryThreads {
     static <T> T callAction(Path directory, Duration timeout, Callable<T> action) throws IOException {
         FutureTask<T> task = new FutureTask<>(action);
         Executor executor = Thread.currentThread().isVirtual()
-                ? EXECUTORS.computeIfAbsent(directory, _ -> createExecutor())
+                ? EXECUTORS.computeIfAbsent(directory, _ -> createExecutor("repository-", THREAD_COUNT))
                 : Runnable::run;
         CompletableFuture.runAsync(task, executor)
                 .completeOnTimeout(null, timeout.toSeconds(), TimeUnit.SECONDS)
@@ -49,14 +49,14 @@ final class RepositoryThreads {
         throw StoreException.from(task.exceptionNow());
     }
 
-    private static ThreadPoolExecutor createExecutor() {
+    /** Its threads end when they are idle. */
+static ThreadPoolExecutor createExecutor(String namePrefix, int threadCount) {
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
-                THREAD_COUNT,
-                THREAD_COUNT,
+                threadCount, threadCount,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("repository-", 0).daemon().factory());
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

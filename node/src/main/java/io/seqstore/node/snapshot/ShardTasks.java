@@ -1,4 +1,6 @@
 package io.seqstore.node.snapshot;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
@@ -50,10 +52,8 @@ final class ShardTasks {
     private final LocalCopies copies;
     private final List<Path> allowedRoots;
 
-    /** Its queue holds at most one task per local copy and running request. */
-    private final Executor executor = Executors.newFixedThreadPool(
-            CONCURRENT_TASK_COUNT,
-            Thread.ofPlatform().name("snapshot-", 0).daemon().factory());
+    /** By location, so that a hung mount delays no other. A queue holds at most one task per local copy and running request. */
+    private final Map<String, Executor> executors = new ConcurrentHashMap<>();
 
     ShardTasks(Peers peers, LocalCopies copies, WriteService writeService, List<Path> allowedRoots) {
         this.peers = peers;
@@ -81,12 +81,28 @@ final class ShardTasks {
 
     /** Both tasks can be repeated. The router's retry period may be over when a long task fails, so it gets a second one. */
     private CompletableFuture<Snapshot.Shard> sendTask(int messageType, Task task) {
+        Map<String, StoreException> repositoryFailures = new ConcurrentHashMap<>();
         Supplier<CompletableFuture<WireReader>> attempt =
                 () -> new ReadRouter(peers).routeRead(task.shardId, null, nodeName -> {
+                    StoreException earlierFailure = repositoryFailures.get(nodeName);
+                    if (earlierFailure != null) {
+                        return CompletableFuture.failedFuture(earlierFailure);
+                    }
                     CompletableFuture<WireReader> response =
                             peers.sendRequest(nodeName, Lane.SEARCH, messageType, encodeJson(task), TASK_TIMEOUT);
-                    failIfNodeLeaves(response, nodeName);
-                    return response;
+                    watchResponse(response, () -> {
+                        if (!peers.isReachable(nodeName)) {
+                            throw StoreException.ofUnavailableShard("node [" + nodeName + "] left the cluster");
+                        }
+                        return true;
+                    });
+                    return response.exceptionally(failure -> {
+                        StoreException cause = StoreException.from(failure);
+                        if (cause.getStatus() == 503 && cause.getType().equals("repository_exception")) {
+                            repositoryFailures.put(nodeName, cause);
+                        }
+                        throw cause;
+                    });
                 });
         return attempt.get()
                 .exceptionallyCompose(failure -> StoreException.from(failure).getStatus() == 503
@@ -95,14 +111,17 @@ final class ShardTasks {
                 .thenApply(response -> decodeJson(response, Snapshot.Shard.class));
     }
 
-    private void failIfNodeLeaves(CompletableFuture<?> response, String nodeName) {
-        CompletableFuture.delayedExecutor(LIVENESS_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+    /** Repeats {@code check}, which may block, until {@code response} is done, and fails that if the check does. */
+    private static void watchResponse(CompletableFuture<?> response, Callable<?> check) {
+        CompletableFuture.delayedExecutor(LIVENESS_CHECK_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
                 .execute(() -> {
-                    if (!peers.isReachable(nodeName)) {
-                        response.completeExceptionally(
-                                StoreException.ofUnavailableShard("node [" + nodeName + "] left the cluster"));
-                    } else if (!response.isDone()) {
-                        failIfNodeLeaves(response, nodeName);
+                    try {
+                        if (!response.isDone()) {
+                            SnapshotService.callRepository(check);
+                            watchResponse(response, check);
+                        }
+                    } catch (StoreException failure) {
+                        response.completeExceptionally(failure);
                     }
                 });
     }
@@ -110,8 +129,16 @@ final class ShardTasks {
     private void registerHandler(int messageType, Function<Task, Callable<Snapshot.Shard>> handler) {
         peers.registerHandler(messageType, request -> {
             Task task = decodeJson(request, Task.class);
-            return copies.passReadBarrier(task.shardId)
+            Repository repository = Repository.open(allowedRoots, task.location);
+            Executor executor = executors.computeIfAbsent(task.location, _ -> RepositoryThreads.createExecutor("snapshot-", CONCURRENT_TASK_COUNT));
+            // A task does not start once its response has failed.
+            CompletableFuture<WireWriter> response = copies.passReadBarrier(task.shardId)
                     .thenApplyAsync(seqNo -> encodeJson(SnapshotService.callRepository(handler.apply(task))), executor);
+            watchResponse(response, () -> {
+                repository.verifyId(null);
+                return true;
+            });
+            return response;
         });
     }
 
@@ -133,7 +160,7 @@ final class ShardTasks {
                                             * copy.store().getStatistics().sizeBytes())
                     && repository.containsFiles(task.shard)
                     && isPrefix(task.shard, history)
-                    && (!task.verifiesReusedFiles || IncrementFile.isIntact(repository, task.shard));
+                    && ((!task.verifiesReusedFiles && unreplayableSeqNo < 0) || IncrementFile.isReusable(repository, task.shard, unreplayableSeqNo));
             Snapshot.Shard base = reusable ? task.shard : Snapshot.Shard.EMPTY;
             List<Snapshot.Increment> increments = new ArrayList<>(base.increments());
             if (checkpoint > base.computeCheckpoint()) {

@@ -1,4 +1,6 @@
 package io.seqstore.node.snapshot;
+import java.util.function.Supplier;
+import java.io.Closeable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -43,7 +45,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Registers repositories, and coordinates snapshots and restores. Its methods block until the background work has started. */
-public final class SnapshotService {
+public final class SnapshotService implements AutoCloseable {
     /** The directories within which repositories may lie. */
     public static final Setting<List<Path>> ALLOWED_ROOTS = Setting.ofList(
             "path.repo", "", text -> Path.of(text).toAbsolutePath().normalize());
@@ -61,6 +63,7 @@ public final class SnapshotService {
     private final ShardTasks tasks;
     private final RepositoryIdentities identities;
     private final SearchService searchService;
+private final CompletableFuture<Void> closure = new CompletableFuture<>();
 
     public SnapshotService(Node node, Catalog catalog) {
         this.catalog = catalog;
@@ -150,12 +153,10 @@ public final class SnapshotService {
     }
 
     public void deleteSnapshot(Repository repository, String name) throws IOException {
-        Set<String> restoredUuids = metadataAccess.fetchReportMetadata().join().getIndices().stream()
-                .map(RestoreBlock::findSource)
+        repository.deleteSnapshot(name, () -> callUntilClosed(metadataAccess::fetchReportMetadata).getIndices().stream().map(RestoreBlock::findSource)
                 .filter(Objects::nonNull)
                 .map(RestorePlan::parseSnapshotUuid)
-                .collect(Collectors.toSet());
-        repository.deleteSnapshot(name, restoredUuids);
+                .collect(Collectors.toSet()));
     }
 
     /**
@@ -195,7 +196,41 @@ public final class SnapshotService {
     }
 
     /** Creates the indices of {@code plan}, or resumes their restore, and starts to fill them. Each opens once it is complete. */
-    public CompletableFuture<?> startRestore(Repository repository, RestorePlan plan) {
+    public CompletableFuture<?> startRestore(Repository repository, RestorePlan plan) throws IOException {
+        Closeable lock = repository.acquireRestoreLock(plan.snapshot());
+        CompletableFuture<?> completion;
+        try {
+            completion = callUntilClosed(() -> CompletableFuture.supplyAsync(() -> restoreIndices(repository, plan), Thread::startVirtualThread));
+        } catch (RuntimeException failure) {
+            lock.close();
+            throw failure;
+        }
+        return CompletableFuture.supplyAsync(
+                () -> callRepository(() -> {
+                    try (lock) {
+                        return callUntilClosed(() -> completion);
+                    }
+                }),
+                Thread::startVirtualThread);
+    }
+
+    /** Waits for the result of {@code operation}. The futures of a closed node never complete, and its process may go on. */
+    private <T> T callUntilClosed(Supplier<CompletableFuture<T>> operation) {
+        CompletableFuture<T> result = operation.get();
+        CompletableFuture.anyOf(result, closure).join();
+        if (!result.isDone()) {
+            throw new StoreException(503, "node_closed_exception", "the coordinating node stopped");
+        }
+        return result.join();
+    }
+
+    /** Fails the running snapshots and restores, which releases their locks. */
+    @Override
+    public void close() {
+        closure.complete(null);
+    }
+
+    private CompletableFuture<?> restoreIndices(Repository repository, RestorePlan plan) {
         IndexRestore restore = new IndexRestore(catalog, searchService, tasks, plan);
         ClusterMetadata metadata = restore.createMetadata();
         return Futures.collectResults(
@@ -264,22 +299,8 @@ public final class SnapshotService {
             throws IOException {
         List<Snapshot.Index> indices;
         try {
-            Map<Long, CompletableFuture<List<Snapshot.Shard>>> shardsByIndexId = new HashMap<>();
-            for (IndexMetadata index : findSources(started, metadataAccess.getMetadata())) {
-                shardsByIndexId.put(
-                        index.indexId(),
-                        Futures.collectResults(
-                                index.getShardIds(),
-                                shardId -> snapshotShard(
-                                        repository,
-                                        shardId,
-                                        previousShards.getOrDefault(shardId, Snapshot.Shard.EMPTY),
-                                        verifiesReusedFiles)));
-            }
-            // No task may still write to the repository once its lock is released.
-            Futures.collectSuccesses(shardsByIndexId.values(), Function.identity())
-                    .join();
-            indices = collectIndices(started, shardsByIndexId);
+            indices = callUntilClosed(() -> CompletableFuture.supplyAsync(
+                    () -> storeIndices(repository, started, previousShards, verifiesReusedFiles), Thread::startVirtualThread));
         } catch (RuntimeException e) {
             repository.recordFailure(started, StoreException.from(e).getReason());
             throw e;
@@ -287,6 +308,25 @@ public final class SnapshotService {
         Snapshot completed = started.withSuccess(indices, previousShards.values());
         repository.writeSnapshot(completed);
         return completed;
+    }
+
+    private List<Snapshot.Index> storeIndices(
+            Repository repository, Snapshot started, Map<ShardId, Snapshot.Shard> previousShards, boolean verifiesReusedFiles) {
+        Map<Long, CompletableFuture<List<Snapshot.Shard>>> shardsByIndexId = new HashMap<>();
+        for (IndexMetadata index : findSources(started, metadataAccess.getMetadata())) {
+            shardsByIndexId.put(
+                    index.indexId(),
+                    Futures.collectResults(
+                            index.getShardIds(),
+                            shardId -> snapshotShard(
+                                    repository,
+                                    shardId,
+                                    previousShards.getOrDefault(shardId, Snapshot.Shard.EMPTY),
+                                    verifiesReusedFiles)));
+        }
+        // A task that still ran after the release of the lock would leave an unused file.
+        Futures.collectSuccesses(shardsByIndexId.values(), Function.identity()).join();
+        return collectIndices(started, shardsByIndexId);
     }
 
     /** Returns the content of the indices that still exist. A failure counts only if no index was deleted meanwhile. */

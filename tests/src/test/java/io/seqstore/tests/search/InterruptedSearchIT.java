@@ -1,4 +1,6 @@
 package io.seqstore.tests.search;
+import java.util.ArrayList;
+import java.util.List;
 
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,7 +128,25 @@ class InterruptedSearchIT {
 
             JsonResponse page = client.post("/_search/scroll", scroll);
 
-            KnownBug.expectFailure("history-2", () -> assertThat(page.status()).isEqualTo(200));
+            assertThat(page.requireSuccess().at("/hits/hits/0/_id").asText()).isEqualTo("2");
+        }
+    }
+
+    @Test
+    void openContextsAreChargedPerShard() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1).withSetting("search.memory_limit", "2mb").start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", Map.of("settings", Map.of("number_of_shards", 50))).requireSuccess();
+            List<String> ids = new ArrayList<>();
+            JsonResponse response = client.post("/logs/_pit?keep_alive=10m");
+            for (; response.isSuccessful() && ids.size() < 100; response = client.post("/logs/_pit?keep_alive=10m")) {
+                ids.add(response.getJson().required("id").asText());
+            }
+
+            assertThat(response.status()).isEqualTo(429);
+            assertThat(client.get("/logs/_search?scroll=10m").status()).isEqualTo(429);
+            ids.forEach(id -> client.send("DELETE", "/_pit", Map.of("id", id)).requireSuccess());
+            client.get("/logs/_search?scroll=10m").requireSuccess();
         }
     }
 

@@ -1,4 +1,5 @@
 package io.seqstore.tests.snapshot;
+import java.io.IOException;
 
 import static io.seqstore.tests.snapshot.SnapshotIT.flipLastByte;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -112,26 +113,43 @@ class RestoreIT {
     }
 
     @Test
+    void snapshotAfterAnErasureSharesNoFileThatHoldsTheSource() throws Exception {
+        client.put("/logs/_doc/erased", "{}").requireSuccess();
+        client.put("/logs/_doc/retained", "{}").requireSuccess();
+        client.delete("/logs/_doc/erased").requireSuccess();
+        client.put("/logs/_doc/later", "{}").requireSuccess();
+        createSnapshot("before", "*");
+        List<Path> earlierFiles = listIncrements();
+        Polling.waitUntil("the source is erased", () -> {
+            client.post("/logs/_forcemerge").requireSuccess();
+            return client.get("/logs/_operations?shard=0&from_seq_no=2").status() == 410;
+        });
+        client.put(REPOSITORY + "/after" + WAIT, Map.of("verify_reused_files", false)).requireSuccess();
+        client.delete(REPOSITORY + "/before").requireSuccess();
+
+        List<Path> laterFiles = listIncrements();
+        assertThat(laterFiles).doesNotContainAnyElementsOf(earlierFiles);
+        createSnapshot("incremental", "*");
+        assertThat(listIncrements()).isEqualTo(laterFiles);
+    }
+
+    @Test
     void restoresDynamicFieldsLargerThanATransaction() {
-        String prefix = "f".repeat(900);
-        client.put("/logs", Map.of("settings", Map.of("mapping.total_fields.limit", 10_000)))
-                .requireSuccess();
-        for (int start = 0; start < 5_000; start += 500) {
-            client.put(
-                            "/logs/_doc/1?refresh",
-                            IntStream.range(start, start + 500)
-                                    .boxed()
-                                    .collect(Collectors.toMap(number -> prefix + number, _ -> 1.5)))
+        client.put("/logs", """
+                {"settings": {"mapping.total_fields.limit": 100000},
+                 "mappings": {"dynamic_templates": [{"strings": {"match_mapping_type": "string",
+                   "mapping": {"type": "keyword", "fields": {"{name}_text": {"type": "text"}}}}}]}}""").requireSuccess();
+        for (int start = 0; start < 50_000; start += 5_000) {
+            client.put("/logs/_doc/" + start + "?refresh",
+                            IntStream.range(start, start + 5_000).boxed()
+                                    .collect(Collectors.toMap(number -> "attribute_" + number, _ -> "x")))
                     .requireSuccess();
         }
-        client.put("/logs/_doc/1", Map.of(prefix + 7, 2)).requireSuccess();
         createSnapshot("first", "*");
         client.delete("/logs").requireSuccess();
 
         assertThat(restoreSnapshot("first", Map.of()).status()).isEqualTo(200);
-        assertThat(client.get("/logs/_field_caps?fields=" + prefix + 7).text())
-                .contains("float")
-                .doesNotContain("long");
+        assertThat(client.get("/logs/_count?q=attribute_49999.attribute_49999_text:x").requireSuccess().path("count").asInt()).isOne();
     }
 
     @Test
@@ -237,6 +255,12 @@ class RestoreIT {
 
         assertThat(client.post("/current/_rollover").getJson().path("new_index").asText())
                 .isEqualTo("events-000002");
+    }
+
+    private List<Path> listIncrements() throws IOException {
+        try (Stream<Path> files = Files.list(sharedDirectory.resolve("cluster/increments"))) {
+            return files.toList();
+        }
     }
 
     private static JsonResponse registerRepository(JsonClient client) {

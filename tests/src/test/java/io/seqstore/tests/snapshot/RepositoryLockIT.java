@@ -1,0 +1,134 @@
+package io.seqstore.tests.snapshot;
+import io.seqstore.tests.cli.CommandResult;
+import java.time.Duration;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.seqstore.tests.http.JsonClient;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import io.seqstore.rest.Server;
+import io.seqstore.common.settings.Settings;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.seqstore.tests.harness.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.seqstore.tests.Polling.waitUntil;
+
+/** The locks of a repository last as long as the work that needs them, and no longer. */
+class RepositoryLockIT {
+    private static final String REPOSITORY = "/_snapshot/backups";
+    private static final String WAIT = "?wait_for_completion=true";
+
+    @TempDir
+    Path sharedDirectory;
+
+    @Test
+    void snapshotIsNotDeletedDuringItsRestoreInAnotherCluster() throws Exception {
+        try (TestCluster source = startCluster(1);
+                TestCluster target = startCluster(1)) {
+            JsonClient client = source.getClient();
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            client.put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
+            Path increment = findIncrement();
+            Files.delete(increment);
+            CommandResult.runCommand(List.of("mkfifo", increment.toString()));
+            target.getClient().post(REPOSITORY + "/first/_restore").requireSuccess();
+
+            assertThat(client.delete(REPOSITORY + "/first").text()).contains("is being restored");
+            client.put(REPOSITORY + "/second" + WAIT, null).requireSuccess();
+            target.killNodes("node-1");
+            client.delete(REPOSITORY + "/first").requireSuccess();
+        }
+    }
+
+    @Test
+    void restartWithinTheProcessReleasesTheLock(@TempDir Path dataDirectory) throws Exception {
+        Settings settings = new Settings(Map.of(
+                "path.data", dataDirectory.toString(),
+                "path.runtime", sharedDirectory.resolve("runtime").toString(),
+                "path.repo", sharedDirectory.toString(),
+                "node.processors", "2",
+                "http.port", "0",
+                "transport.port", "0"));
+        try (Server server = Server.start(settings)) {
+            JsonClient client = connectClient(server);
+            registerRepository(client);
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            client.put(
+                            "/unassigned?wait_for_active_shards=0",
+                            Map.of("settings", Map.of("routing.allocation.exclude._name", "*")))
+                    .requireSuccess();
+            client.put(REPOSITORY + "/first", null).requireSuccess();
+        }
+
+        try (Server server = Server.start(settings)) {
+            JsonClient client = connectClient(server);
+            waitUntil(
+                    "the next snapshot succeeds",
+                    () -> client.put(REPOSITORY + "/second" + WAIT, Map.of("indices", "logs")).isSuccessful());
+            assertThat(getState(client, "first")).isEqualTo("FAILED");
+        }
+    }
+
+    @Test
+    @Tag("external")
+    @EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
+    void hungMountOfADataNodeEndsTheSnapshot() throws Exception {
+        try (TestCluster cluster = startCluster(3)) {
+            cluster.getClient().put("/logs", Map.of("settings", Map.of("number_of_replicas", 0))).requireSuccess();
+            String dataNode = cluster.findPrimaryNode("logs", 0);
+            JsonClient client = cluster.getClient(dataNode.equals("node-1") ? "node-2" : "node-1");
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            client.put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
+            Process tracer = new ProcessBuilder(
+                            System.getenv("SEQSTORE_TEST_TOOLS") + "/strace/bin/strace",
+                            "--follow-forks",
+                            "--output=" + sharedDirectory.resolve("strace.log"),
+                            "--attach=" + cluster.getProcessId(dataNode),
+                            "--trace-path=" + findIncrement(),
+                            "--trace-path=" + sharedDirectory.resolve("cluster/snapshots"),
+                            "--inject=%file:delay_enter=600s")
+                    .start();
+            try {
+                assertThat(tracer.errorReader().readLine()).contains("attached");
+                client.put(REPOSITORY + "/second", null).requireSuccess();
+
+                waitUntil("the snapshot ends", Duration.ofSeconds(120), () -> getState(client, "second").equals("FAILED"));
+                assertThat(client.get(REPOSITORY + "/second").text()).contains("did not respond");
+                waitUntil("the lock is free", () -> client.delete(REPOSITORY + "/second").isSuccessful());
+            } finally {
+                tracer.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static JsonClient connectClient(Server server) {
+        JsonClient client = new JsonClient("http://" + server.getHttpEndpoint());
+        waitUntil("the node is ready", () -> client.get("/_cat/indices").isSuccessful());
+        return client;
+    }
+
+    private static String getState(JsonClient client, String name) {
+        return client.get(REPOSITORY + "/" + name).requireSuccess().at("/snapshots/0/state").asText();
+    }
+
+    private Path findIncrement() throws IOException {
+        try (Stream<Path> files = Files.list(sharedDirectory.resolve("cluster/increments"))) {
+            return files.findAny().orElseThrow();
+        }
+    }
+
+    private TestCluster startCluster(int nodeCount) throws IOException, InterruptedException {
+        TestCluster cluster = TestCluster.builder(nodeCount).withSetting("path.repo", sharedDirectory.toString()).start();
+        registerRepository(cluster.getClient());
+        return cluster;
+    }
+
+    private static void registerRepository(JsonClient client) {
+        client.put(REPOSITORY, Map.of("type", "fs", "settings", Map.of("location", "cluster"))).requireSuccess();
+    }
+}

@@ -1,4 +1,5 @@
 package io.seqstore.cli;
+import io.seqstore.cli.console.Polls;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -95,8 +96,10 @@ final class SearchCommand implements Callable<Integer> {
             }
             newestHits.stream().limit(size).toList().reversed().forEach(this::printHit);
             if (!follow) {
-                System.err.println(
-                        Math.min(size, newestHits.size()) + " of " + hits.at("/total/value") + " matching documents");
+                if (System.out.checkError()) {
+                    throw new IOException("cannot write to standard output");
+                }
+                System.err.println(Math.min(size, newestHits.size()) + " of " + hits.at("/total/value") + " matching documents");
                 return 0;
             }
             while (!System.out.checkError()) {
@@ -104,7 +107,8 @@ final class SearchCommand implements Callable<Integer> {
                 // The views of one poll differ in age by up to 1 s, so only the next poll has all that precedes its
                 // newest hit.
                 long previousNewestMillis = newestMillis;
-                pollMatches(client, windowMillis - lookbackMillis, this::printHit);
+                long fromMillis = windowMillis - lookbackMillis;
+Polls.retryPoll(() -> pollMatches(client, fromMillis, this::printHit));
                 windowMillis = previousNewestMillis;
             }
             return 0;
@@ -128,9 +132,9 @@ final class SearchCommand implements Callable<Integer> {
         }
     }
 
-    private void pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> newHitConsumer) throws IOException {
-        Set<String> previousDocuments = seenDocuments;
-        seenDocuments = new HashSet<>();
+    /** Returns the number of hits. After a failure, {@link #seenDocuments} has lost nothing. */
+private int pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> newHitConsumer) throws IOException {
+        Set<String> polledDocuments = new HashSet<>();
         ObjectNode body = createBody("asc", 1000);
         addTimeRange(body).put("gte", Math.max(0, fromMillis)).put("format", "epoch_millis");
         JsonNode page = requestPage(client, getSearchPath() + "?scroll=1m", body);
@@ -139,25 +143,28 @@ final class SearchCommand implements Callable<Integer> {
                     .createObjectNode()
                     .put("scroll_id", page.path("_scroll_id").asText());
             if (page.at("/hits/hits").isEmpty()) {
-                client.sendRequest("DELETE", "/_search/scroll", scroll);
-                return;
+                client.sendRequest("DELETE", "/_search/scroll", scroll); break;
             }
             for (JsonNode hit : page.at("/hits/hits")) {
-                if (!previousDocuments.contains(markSeen(hit))) {
+                polledDocuments.add(getKey(hit));
+if (markSeen(hit)) {
                     newHitConsumer.accept(hit);
                 }
             }
             page = requestPage(client, "/_search/scroll", scroll.put("scroll", "1m"));
         }
+seenDocuments = polledDocuments;
+return polledDocuments.size();
     }
 
-    /** Returns the key of the document. A timestamp in the future does not move the window. */
-    private String markSeen(JsonNode hit) {
+    /** Returns whether the document is new. A timestamp in the future does not move the window. */
+    private boolean markSeen(JsonNode hit) {
         newestMillis = Math.max(newestMillis, Math.min(getTimeMillis(hit), System.currentTimeMillis()));
-        String key = hit.path("_index").asText() + "/" + hit.path("_id").asText() + "/"
-                + hit.path("_routing").asText();
-        seenDocuments.add(key);
-        return key;
+        return seenDocuments.add(getKey(hit));
+    }
+
+    private static String getKey(JsonNode hit) {
+        return hit.path("_index").asText() + "/" + hit.path("_id").asText() + "/" + hit.path("_routing").asText();
     }
 
     private static long getTimeMillis(JsonNode hit) {

@@ -1,4 +1,5 @@
 package io.seqstore.cli;
+import io.seqstore.cli.console.Polls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.console.ConnectionOptions;
@@ -32,40 +33,19 @@ final class StatusCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (RestClient client = connection.openClient()) {
             while (true) {
-                JsonNode overview = fetchOverview(client);
-                if (overview != null) {
+                Polls.Poll<JsonNode> poll = () -> client.getJson("/_cluster/overview");
+JsonNode overview = watch ? Polls.retryPoll(poll) : poll.fetchResult();
                     System.out.print(watch && Terminal.isInteractive() ? "\033[H\033[2J" : "");
                     printOverview(overview);
                     boolean green = overview.path("status").asText().equals("green");
                     if (!watch || (green && overview.path("recovery_count").asInt() == 0)) {
-                        return green ? 0 : 1;
-                    }
-                }
+                        return green ? 0 : 1; }
                 Thread.sleep(1000);
             }
         }
     }
 
-    /** With {@code --watch}, returns null while the node is restarting or has no controller quorum. */
-    private @Nullable JsonNode fetchOverview(RestClient client) throws IOException {
-        String reason;
-        try {
-            ClientResponse response = client.sendRequest("GET", "/_cluster/overview", "");
-            if (response.isSuccessful()) {
-                return response.parseJson();
-            } else if (!watch || response.status() != 503) {
-                throw new IOException(response.describeError());
-            }
-            reason = response.describeError();
-        } catch (ConnectException e) {
-            if (!watch) {
-                throw e;
-            }
-            reason = String.valueOf(e.getMessage());
-        }
-        printLine("waiting: %s", reason);
-        return null;
-    }
+    
 
     private static void printOverview(JsonNode overview) {
         printLine(

@@ -126,7 +126,7 @@ public final class RestClient implements AutoCloseable {
     public ClientResponse requestSuccess(String method, String path, Object body) throws IOException {
         ClientResponse response = sendRequest(method, path, body);
         if (!response.isSuccessful()) {
-            throw new IOException(method + " " + path + " failed with " + response.describeError());
+            throw new ResponseException(method + " " + path, response);
         }
         return response;
     }

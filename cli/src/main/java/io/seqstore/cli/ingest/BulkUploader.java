@@ -1,4 +1,7 @@
 package io.seqstore.cli.ingest;
+import java.net.ConnectException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Set;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,10 +29,13 @@ final class BulkUploader {
     private static final int MAX_BULK_CHARACTERS = 2 << 20;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
-    private record Item(long number, SourceLine line) {}
+    private record Item(String id, SourceLine line) {}
+
+/** @param isOutcomeUnknown whether an item that is to be resent may have been stored */
+private record Retry(String reason, boolean isOutcomeUnknown) {}
 
     private final List<RestClient> clients;
-    private final String path;
+    private final String indexPath;
     private final Duration retryTimeout;
     private final IngestProgress progress;
     private final String idPrefix = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
@@ -46,7 +52,7 @@ final class BulkUploader {
 
     BulkUploader(List<RestClient> clients, String index, Duration retryTimeout, IngestProgress progress) {
         this.clients = clients;
-        this.path = "/" + RestClient.encodeComponent(index) + "/_bulk?filter_path=errors,items.*.error,items.*.status";
+        this.indexPath = "/" + RestClient.encodeComponent(index);
         this.retryTimeout = retryTimeout;
         this.progress = progress;
     }
@@ -57,7 +63,7 @@ final class BulkUploader {
         if (items.size() == MAX_BULK_DOCUMENTS || characterCount + line.json().length() > MAX_BULK_CHARACTERS) {
             startBulk();
         }
-        items.add(new Item(nextItemNumber++, line));
+        items.add(new Item(idPrefix + "." + nextItemNumber++, line));
         characterCount += line.json().length();
     }
 
@@ -104,51 +110,79 @@ final class BulkUploader {
 
     private void sendWithRetries(List<Item> remaining) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        boolean mayBeStored = false;
         for (long delayMillis = 50; ; delayMillis = Math.min(2 * delayMillis, 2_000)) {
-            String retryReason = sendBulk(remaining);
-            if (remaining.isEmpty()) {
-                return;
+            Retry retry = mayBeStored ? removeStoredItems(remaining) : null;
+            if (retry == null && !remaining.isEmpty()) {
+                retry = sendBulk(remaining);
             }
-            if (System.nanoTime() > deadlineNanos) {
-                throw new IOException(retryReason);
+            if (retry == null || remaining.isEmpty()) { return; }
+mayBeStored |= retry.isOutcomeUnknown;
+if (System.nanoTime() > deadlineNanos) {
+                throw new IOException(retry.reason);
             }
             if (delayMillis >= 800) {
-                progress.printNotice(remaining.getFirst().line.location(), "retrying: " + retryReason);
+                progress.printNotice(remaining.getFirst().line.location(), "retrying: " + retry.reason);
             }
             Thread.sleep(delayMillis);
         }
     }
 
+    /**
+     * Finds the items that an earlier attempt stored. After a rollover their ids would not conflict. Returns null unless the
+     * look-up must be repeated; it finds nothing if the target does not exist or the credential may not read it.
+     */
+    private @Nullable Retry removeStoredItems(List<Item> remaining) {
+        ObjectNode body = RestClient.MAPPER.createObjectNode().put("size", remaining.size()).put("_source", false);
+        remaining.forEach(item -> body.withArray("/query/ids/values").add(item.id));
+        RestClient client = selectClient();
+        try {
+            ClientResponse response = sendRequest(client, "/_refresh", "");
+            if (!isRetryable(response.status())) {
+                response = sendRequest(client, "/_search?filter_path=hits.hits._id", body.toString());
+            }
+            if (isRetryable(response.status())) {
+                return new Retry(response.describeError(), true);
+            }
+            Set<String> storedIds = response.isSuccessful() ? Set.copyOf(response.parseJson().findValuesAsText("_id")) : Set.of();
+            remaining.removeIf(item -> storedIds.contains(item.id));
+            progress.storedCount.add(storedIds.size());
+            return null;
+        } catch (IOException e) {
+            return new Retry(String.valueOf(e.getMessage()), true);
+        }
+    }
+
+    private RestClient selectClient() {
+        return clients.get(Math.floorMod(nextClientIndex.getAndIncrement(), clients.size()));
+    }
+
+    private ClientResponse sendRequest(RestClient client, String pathSuffix, String body) throws IOException {
+        return client.sendRequest("POST", indexPath + pathSuffix, Unpooled.wrappedBuffer(body.getBytes(UTF_8)), false, REQUEST_TIMEOUT);
+    }
+
     /** Leaves in {@code remaining} the items to resend, and returns the reason for them. */
-    private String sendBulk(List<Item> remaining) throws IOException {
+    private Retry sendBulk(List<Item> remaining) throws IOException {
         StringBuilder body = new StringBuilder();
         for (Item item : remaining) {
             body.append("{\"create\":{\"_id\":\"")
-                    .append(idPrefix)
-                    .append('.')
-                    .append(item.number)
+                    .append(item.id)
                     .append("\"}}\n")
                     .append(item.line.json())
                     .append('\n');
         }
         ClientResponse response;
         try {
-            response = clients.get(Math.floorMod(nextClientIndex.getAndIncrement(), clients.size()))
-                    .sendRequest(
-                            "POST",
-                            path,
-                            Unpooled.wrappedBuffer(body.toString().getBytes(UTF_8)),
-                            false,
-                            REQUEST_TIMEOUT);
+            response = sendRequest(selectClient(), "/_bulk?filter_path=errors,items.*.error,items.*.status", body.toString());
         } catch (IOException e) {
-            return String.valueOf(e.getMessage());
+            return new Retry(String.valueOf(e.getMessage()), !(e instanceof ConnectException));
         }
         if (isRetryable(response.status())) {
-            return response.describeError();
+            return new Retry(response.describeError(), response.status() != 429);
         }
         if (response.status() == 413 && remaining.size() == 1) {
             progress.rejectLine(remaining.removeFirst().line.location(), response.describeError());
-            return "";
+            return new Retry("", false);
         }
         if (!response.isSuccessful()) {
             throw new IOException(response.describeError());
@@ -157,6 +191,7 @@ final class BulkUploader {
         List<ItemResult> results = BulkResponseParser.parseItems(response.body(), sent.size());
         remaining.clear();
         String retryReason = "";
+boolean isOutcomeUnknown = false;
         for (int index = 0; index < sent.size(); index++) {
             ItemResult result = results.get(index);
             if (result.isAcknowledged()
@@ -165,13 +200,14 @@ final class BulkUploader {
             } else if (isRetryable(result.status())) {
                 remaining.add(sent.get(index));
                 retryReason = String.valueOf(result.error());
+isOutcomeUnknown |= result.status() != 429;
             } else if (String.valueOf(result.error()).startsWith("invalid_index_name_exception")) {
                 throw new IOException(result.error());
             } else {
                 progress.rejectLine(sent.get(index).line.location(), String.valueOf(result.error()));
             }
         }
-        return retryReason;
+        return new Retry(retryReason, isOutcomeUnknown);
     }
 
     private static boolean isRetryable(int status) {

@@ -1,4 +1,6 @@
 package io.seqstore.tests.rest;
+import io.seqstore.tests.cli.CommandResult;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -144,6 +146,52 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(second.sendRequest("GET /" + index + "/_search?size=2000").findValuesAsText("number"))
                 .hasSize(1000)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void documentedMigrationKeepsEverySource() throws Exception {
+        Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("python"));
+        String source = "{\"@timestamp\": \"2026-01-01T00:00:00Z\", \"id\": 1799443200123456789, \"ratio\": 2.0,"
+                + " \"price\": 0.12345678901234567890, \"trace\": \"12345678901234567890123456789012\"}";
+        try (OpenSearchServer openSearch = OpenSearchServer.start()) {
+            JsonClient oldClient = openSearch.getClient();
+            oldClient.put("/_index_template/exact", Map.of("index_patterns", "logs-exact-*", "data_stream", Map.of())).requireSuccess();
+            for (String document : List.of("exact/_create/1?refresh&routing=a", "logs-exact-default/_create/1?refresh")) {
+                oldClient.put("/" + document, source).requireSuccess();
+                String name = document.substring(0, document.indexOf('/'));
+                // The second pass stands for a copy that is repeated after an interruption.
+                for (int pass = 0; pass < 2; pass++) {
+                    runProgram(TOOLS + "/python-8/bin/python", script.toString(), oldClient.getBaseUrl(), first.client().getBaseUrl(), name);
+                }
+
+                assertThat(second.countDocuments(name)).isOne();
+                assertThat(second.client().get("/" + name + "/_search").text()).contains(source);
+            }
+            assertThat(second.client().get("/exact/_search").text()).contains("\"_routing\":\"a\"");
+        }
+    }
+
+    @Test
+    void documentedWinstonConfigurationStoresTheOtherLinesOnce() throws Exception {
+        Path script = Files.writeString(
+                directory.resolve("winston.cjs"),
+                readExample("js").replace("http://127.0.0.1:9200", first.client().getBaseUrl()).replace("logs-app-", "logs-rejected-") + """
+                const logger = require("winston").createLogger({ transports: [transport] });
+                for (let number = 0; number < 20; number++) logger.info("short");
+                logger.info("rejected", { nested: JSON.parse("[".repeat(1500) + "]".repeat(1500)) });
+                setTimeout(() => logger.info("last"), 8000);
+                """);
+        startProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());
+
+        Polling.waitUntil("the last line", () -> second.client().get("/logs-rejected-*/_count?q=message:last").getJson().path("count").asInt() > 0);
+        assertThat(second.countDocuments("logs-rejected-*")).isEqualTo(21);
+    }
+
+    /** Returns the code block of docs/clients.md that is marked with {@code language}. */
+    private static String readExample(String language) throws IOException {
+        String manual = Files.readString(CommandResult.HOME.resolve("docs/clients.md"));
+        int start = manual.indexOf('\n', manual.indexOf("```" + language + "\n")) + 1;
+        return manual.substring(start, manual.indexOf("```", start)).stripIndent();
     }
 
     /** rsyslog discards whatever fails, so every line arrives only if the server hides the failover. */

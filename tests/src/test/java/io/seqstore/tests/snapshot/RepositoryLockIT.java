@@ -21,7 +21,8 @@ import static io.seqstore.tests.Polling.waitUntil;
 /** The locks of a repository last as long as the work that needs them, and no longer. */
 class RepositoryLockIT {
     private static final String REPOSITORY = "/_snapshot/backups";
-    private static final String WAIT = "?wait_for_completion=true";
+    private static final String NODE_NAME = "node-1";
+private static final String WAIT = "?wait_for_completion=true";
 
     @TempDir
     Path sharedDirectory;
@@ -52,15 +53,16 @@ class RepositoryLockIT {
                 "path.runtime", sharedDirectory.resolve("runtime").toString(),
                 "path.repo", sharedDirectory.toString(),
                 "node.processors", "2",
+"node.name", NODE_NAME,
                 "http.port", "0",
                 "transport.port", "0"));
         try (Server server = Server.start(settings)) {
             JsonClient client = connectClient(server);
             registerRepository(client);
             client.put("/logs/_doc/1", "{}").requireSuccess();
-            client.put(
-                            "/unassigned?wait_for_active_shards=0",
-                            Map.of("settings", Map.of("routing.allocation.exclude._name", "*")))
+            client.put("/_cluster/drain/" + NODE_NAME, null).requireSuccess();
+client.put(
+                            "/unassigned?wait_for_active_shards=0", null)
                     .requireSuccess();
             client.put(REPOSITORY + "/first", null).requireSuccess();
         }

@@ -145,6 +145,7 @@ class RestoreIT {
                                     .collect(Collectors.toMap(number -> "attribute_" + number, _ -> "x")))
                     .requireSuccess();
         }
+Polling.waitUntil("every field has a type", Duration.ofMinutes(5), () -> client.get("/logs/_mapping").isSuccessful());
         createSnapshot("first", "*");
         client.delete("/logs").requireSuccess();
 

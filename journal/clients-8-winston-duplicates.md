@@ -1,0 +1,13 @@
+# clients-8: One rejected line made winston store the others hundreds of times
+
+Found by the independent test of clients: 20 lines became 7,620 documents.
+
+**Cause.** winston-elasticsearch 0.19 resends the whole bulk, without ids, if one item fails. No server can tell that from new
+lines.
+
+**Fix.** The manual has a configuration whose client assigns ids, and resends only the items that got 429 or a server error. The
+default configuration keeps the bug.
+
+**Rejected.** `retryLimit: 0` discards every line of a failed bulk.
+
+**Test.** `ExternalClientsIT.documentedWinstonConfigurationStoresTheOtherLinesOnce`.

@@ -1,8 +1,8 @@
 package io.seqstore.cli;
-import io.seqstore.cli.console.Polls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.cli.console.Polls;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -32,7 +32,9 @@ final class DrainCommand implements Callable<Integer> {
                 return 0;
             }
             long printedCount = -1;
-            for (JsonNode state = client.requestJson("PUT", path, ""); ; state = Polls.retryPoll(() -> client.getJson(path))) {
+            for (JsonNode state = client.requestJson("PUT", path, "");
+                    ;
+                    state = Polls.retryPoll(() -> client.getJson(path))) {
                 long remainingCount = state.required("remaining_copies").asLong();
                 if (remainingCount != printedCount) {
                     System.out.println(nodeName + " holds " + remainingCount + " copies");

@@ -1,11 +1,11 @@
 package io.seqstore.cli;
-import io.seqstore.cli.console.Polls;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.cli.console.Polls;
 import io.seqstore.cli.console.Terminal;
 import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
@@ -99,7 +99,8 @@ final class SearchCommand implements Callable<Integer> {
                 if (System.out.checkError()) {
                     throw new IOException("cannot write to standard output");
                 }
-                System.err.println(Math.min(size, newestHits.size()) + " of " + hits.at("/total/value") + " matching documents");
+                System.err.println(
+                        Math.min(size, newestHits.size()) + " of " + hits.at("/total/value") + " matching documents");
                 return 0;
             }
             while (!System.out.checkError()) {
@@ -108,7 +109,7 @@ final class SearchCommand implements Callable<Integer> {
                 // newest hit.
                 long previousNewestMillis = newestMillis;
                 long fromMillis = windowMillis - lookbackMillis;
-Polls.retryPoll(() -> pollMatches(client, fromMillis, this::printHit));
+                Polls.retryPoll(() -> pollMatches(client, fromMillis, this::printHit));
                 windowMillis = previousNewestMillis;
             }
             return 0;
@@ -133,7 +134,7 @@ Polls.retryPoll(() -> pollMatches(client, fromMillis, this::printHit));
     }
 
     /** Returns the number of hits. After a failure, {@link #seenDocuments} has lost nothing. */
-private int pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> newHitConsumer) throws IOException {
+    private int pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> newHitConsumer) throws IOException {
         Set<String> polledDocuments = new HashSet<>();
         ObjectNode body = createBody("asc", 1000);
         addTimeRange(body).put("gte", Math.max(0, fromMillis)).put("format", "epoch_millis");
@@ -143,18 +144,19 @@ private int pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> n
                     .createObjectNode()
                     .put("scroll_id", page.path("_scroll_id").asText());
             if (page.at("/hits/hits").isEmpty()) {
-                client.sendRequest("DELETE", "/_search/scroll", scroll); break;
+                client.sendRequest("DELETE", "/_search/scroll", scroll);
+                break;
             }
             for (JsonNode hit : page.at("/hits/hits")) {
                 polledDocuments.add(getKey(hit));
-if (markSeen(hit)) {
+                if (markSeen(hit)) {
                     newHitConsumer.accept(hit);
                 }
             }
             page = requestPage(client, "/_search/scroll", scroll.put("scroll", "1m"));
         }
-seenDocuments = polledDocuments;
-return polledDocuments.size();
+        seenDocuments = polledDocuments;
+        return polledDocuments.size();
     }
 
     /** Returns whether the document is new. A timestamp in the future does not move the window. */
@@ -164,7 +166,8 @@ return polledDocuments.size();
     }
 
     private static String getKey(JsonNode hit) {
-        return hit.path("_index").asText() + "/" + hit.path("_id").asText() + "/" + hit.path("_routing").asText();
+        return hit.path("_index").asText() + "/" + hit.path("_id").asText() + "/"
+                + hit.path("_routing").asText();
     }
 
     private static long getTimeMillis(JsonNode hit) {

@@ -1,18 +1,15 @@
 package io.seqstore.cli;
-import io.seqstore.cli.console.Polls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.cli.console.Polls;
 import io.seqstore.cli.console.Terminal;
-import io.seqstore.client.ClientResponse;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,18 +31,17 @@ final class StatusCommand implements Callable<Integer> {
         try (RestClient client = connection.openClient()) {
             while (true) {
                 Polls.Poll<JsonNode> poll = () -> client.getJson("/_cluster/overview");
-JsonNode overview = watch ? Polls.retryPoll(poll) : poll.fetchResult();
-                    System.out.print(watch && Terminal.isInteractive() ? "\033[H\033[2J" : "");
-                    printOverview(overview);
-                    boolean green = overview.path("status").asText().equals("green");
-                    if (!watch || (green && overview.path("recovery_count").asInt() == 0)) {
-                        return green ? 0 : 1; }
+                JsonNode overview = watch ? Polls.retryPoll(poll) : poll.fetchResult();
+                System.out.print(watch && Terminal.isInteractive() ? "\033[H\033[2J" : "");
+                printOverview(overview);
+                boolean green = overview.path("status").asText().equals("green");
+                if (!watch || (green && overview.path("recovery_count").asInt() == 0)) {
+                    return green ? 0 : 1;
+                }
                 Thread.sleep(1000);
             }
         }
     }
-
-    
 
     private static void printOverview(JsonNode overview) {
         printLine(

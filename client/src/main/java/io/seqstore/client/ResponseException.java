@@ -1,4 +1,5 @@
 package io.seqstore.client;
+
 import java.io.IOException;
 
 /** A response whose status is not 2xx. */

@@ -66,7 +66,7 @@ public final class Server implements AutoCloseable {
     private final HttpServices services;
     private final LifecycleService lifecycle;
     private final SnapshotService snapshots;
-private final HttpServer httpServer;
+    private final HttpServer httpServer;
     private final CompletableFuture<Boolean> membership = new CompletableFuture<>();
 
     /** Validates {@code settings} and returns once the node listens for HTTP. It joins its cluster in the background. */
@@ -187,7 +187,7 @@ private final HttpServer httpServer;
         lifecycle.close();
         node.leaveCluster();
         httpServer.close();
-snapshots.close();
+        snapshots.close();
         node.close();
         services.writeResources().workers().shutdown();
         services.readResources().workers().shutdown();

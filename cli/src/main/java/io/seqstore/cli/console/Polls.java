@@ -1,10 +1,11 @@
 package io.seqstore.cli.console;
-import java.io.IOException;
-import java.util.Set;
-import io.seqstore.client.ResponseException;
+
 import com.fasterxml.jackson.core.JacksonException;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.seqstore.client.ResponseException;
+import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.util.Set;
 
 /** Repeats the poll of a long-running command through restarts and failovers. */
 public final class Polls {

@@ -1,10 +1,8 @@
 package io.seqstore.cli.ingest;
-import java.net.ConnectException;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Set;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.Unpooled;
 import io.seqstore.cli.ingest.LogFileReader.SourceLine;
 import io.seqstore.client.BulkResponseParser;
@@ -12,11 +10,13 @@ import io.seqstore.client.BulkResponseParser.ItemResult;
 import io.seqstore.client.ClientResponse;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,8 +31,8 @@ final class BulkUploader {
 
     private record Item(String id, SourceLine line) {}
 
-/** @param isOutcomeUnknown whether an item that is to be resent may have been stored */
-private record Retry(String reason, boolean isOutcomeUnknown) {}
+    /** @param isOutcomeUnknown whether an item that is to be resent may have been stored */
+    private record Retry(String reason, boolean isOutcomeUnknown) {}
 
     private final List<RestClient> clients;
     private final String indexPath;
@@ -116,9 +116,11 @@ private record Retry(String reason, boolean isOutcomeUnknown) {}
             if (retry == null && !remaining.isEmpty()) {
                 retry = sendBulk(remaining);
             }
-            if (retry == null || remaining.isEmpty()) { return; }
-mayBeStored |= retry.isOutcomeUnknown;
-if (System.nanoTime() > deadlineNanos) {
+            if (retry == null || remaining.isEmpty()) {
+                return;
+            }
+            mayBeStored |= retry.isOutcomeUnknown;
+            if (System.nanoTime() > deadlineNanos) {
                 throw new IOException(retry.reason);
             }
             if (delayMillis >= 800) {
@@ -133,7 +135,10 @@ if (System.nanoTime() > deadlineNanos) {
      * look-up must be repeated; it finds nothing if the target does not exist or the credential may not read it.
      */
     private @Nullable Retry removeStoredItems(List<Item> remaining) {
-        ObjectNode body = RestClient.MAPPER.createObjectNode().put("size", remaining.size()).put("_source", false);
+        ObjectNode body = RestClient.MAPPER
+                .createObjectNode()
+                .put("size", remaining.size())
+                .put("_source", false);
         remaining.forEach(item -> body.withArray("/query/ids/values").add(item.id));
         RestClient client = selectClient();
         try {
@@ -144,7 +149,8 @@ if (System.nanoTime() > deadlineNanos) {
             if (isRetryable(response.status())) {
                 return new Retry(response.describeError(), true);
             }
-            Set<String> storedIds = response.isSuccessful() ? Set.copyOf(response.parseJson().findValuesAsText("_id")) : Set.of();
+            Set<String> storedIds =
+                    response.isSuccessful() ? Set.copyOf(response.parseJson().findValuesAsText("_id")) : Set.of();
             remaining.removeIf(item -> storedIds.contains(item.id));
             progress.storedCount.add(storedIds.size());
             return null;
@@ -158,7 +164,8 @@ if (System.nanoTime() > deadlineNanos) {
     }
 
     private ClientResponse sendRequest(RestClient client, String pathSuffix, String body) throws IOException {
-        return client.sendRequest("POST", indexPath + pathSuffix, Unpooled.wrappedBuffer(body.getBytes(UTF_8)), false, REQUEST_TIMEOUT);
+        return client.sendRequest(
+                "POST", indexPath + pathSuffix, Unpooled.wrappedBuffer(body.getBytes(UTF_8)), false, REQUEST_TIMEOUT);
     }
 
     /** Leaves in {@code remaining} the items to resend, and returns the reason for them. */
@@ -173,7 +180,8 @@ if (System.nanoTime() > deadlineNanos) {
         }
         ClientResponse response;
         try {
-            response = sendRequest(selectClient(), "/_bulk?filter_path=errors,items.*.error,items.*.status", body.toString());
+            response = sendRequest(
+                    selectClient(), "/_bulk?filter_path=errors,items.*.error,items.*.status", body.toString());
         } catch (IOException e) {
             return new Retry(String.valueOf(e.getMessage()), !(e instanceof ConnectException));
         }
@@ -191,7 +199,7 @@ if (System.nanoTime() > deadlineNanos) {
         List<ItemResult> results = BulkResponseParser.parseItems(response.body(), sent.size());
         remaining.clear();
         String retryReason = "";
-boolean isOutcomeUnknown = false;
+        boolean isOutcomeUnknown = false;
         for (int index = 0; index < sent.size(); index++) {
             ItemResult result = results.get(index);
             if (result.isAcknowledged()
@@ -200,7 +208,7 @@ boolean isOutcomeUnknown = false;
             } else if (isRetryable(result.status())) {
                 remaining.add(sent.get(index));
                 retryReason = String.valueOf(result.error());
-isOutcomeUnknown |= result.status() != 429;
+                isOutcomeUnknown |= result.status() != 429;
             } else if (String.valueOf(result.error()).startsWith("invalid_index_name_exception")) {
                 throw new IOException(result.error());
             } else {

@@ -83,10 +83,10 @@ public final class DistributedSearch implements AutoCloseable {
     }
 
     int getShardCount() {
-return targets.size();
-}
+        return targets.size();
+    }
 
-void setScrollKeepAlive(Duration keepAlive) {
+    void setScrollKeepAlive(Duration keepAlive) {
         scrollKeepAlive = keepAlive;
     }
 

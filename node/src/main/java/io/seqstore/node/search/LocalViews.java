@@ -17,7 +17,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Opens views of this node's copies. */
-record LocalViews(Supplier<ClusterMetadata> metadata, LocalCopies copies, IndexingService indexing, RemoteSources remoteSources)
+record LocalViews(
+        Supplier<ClusterMetadata> metadata, LocalCopies copies, IndexingService indexing, RemoteSources remoteSources)
         implements ViewRenewer.Copies {
     @Override
     public long getRefreshIntervalMillis(ShardId shardId) {
@@ -50,7 +51,8 @@ record LocalViews(Supplier<ClusterMetadata> metadata, LocalCopies copies, Indexi
                 view.join(),
                 index,
                 () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(shardId.indexId()) : names),
-                copy, remoteSources);
+                copy,
+                remoteSources);
     }
 
     /** Returns the names of the index, its aliases and its data stream. Throws status 404 if it has been deleted. */

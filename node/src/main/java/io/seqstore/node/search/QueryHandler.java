@@ -128,7 +128,9 @@ final class QueryHandler {
             result.writeTo(response);
             int hitCount = result.getHits().size();
 
-            if (request.isScroll()) { runner.contexts().retainAsScroll(context); }
+            if (request.isScroll()) {
+                runner.contexts().retainAsScroll(context);
+            }
             context.setKeepAlive(request.keepAlive());
             // The body's timeout limits only the query phase.
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);

@@ -1,23 +1,24 @@
 package io.seqstore.node.search;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.time.Duration;
-import io.seqstore.common.metadata.FeatureLevels;
-import java.util.List;
-import io.seqstore.node.shard.LocalCopies;
-import io.seqstore.node.shard.LocalCopy;
-import io.seqstore.common.batch.OperationType;
-import io.seqstore.node.shard.Peers;
-import io.seqstore.node.read.ReadRouter;
+
 import io.seqstore.common.Release;
-import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
-import io.seqstore.storage.StoredOperation;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.common.batch.Operation;
+import io.seqstore.node.read.ReadRouter;
+import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.node.shard.LocalCopy;
+import io.seqstore.node.shard.Peers;
 import io.seqstore.search.fetch.StoredDocument;
+import io.seqstore.storage.StoredOperation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Reads the hits of a view from another copy once its own has closed, as after a move. A stable sequence number names the
@@ -51,16 +52,21 @@ final class RemoteSources {
         }
         List<StoredDocument> documents = new ArrayList<>(seqNos.length);
         while (documents.size() < seqNos.length) {
-            List<Long> remaining = Arrays.stream(seqNos, documents.size(), seqNos.length).boxed().toList();
+            List<Long> remaining = Arrays.stream(seqNos, documents.size(), seqNos.length)
+                    .boxed()
+                    .toList();
             WireReader response = new ReadRouter(peers)
-                    .routeRead(shardId, null, nodeName -> SearchMessage.READ_SOURCES.sendRequest(
-                            peers,
-                            nodeName,
-                            new WireWriter()
-                                    .writeShardId(shardId)
-                                    .writeLong(historyId)
-                                    .writeCollection(remaining, (seqNo, writer) -> writer.writeVarLong(seqNo)),
-                            READ_TIMEOUT))
+                    .routeRead(
+                            shardId,
+                            null,
+                            nodeName -> SearchMessage.READ_SOURCES.sendRequest(
+                                    peers,
+                                    nodeName,
+                                    new WireWriter()
+                                            .writeShardId(shardId)
+                                            .writeLong(historyId)
+                                            .writeCollection(remaining, (seqNo, writer) -> writer.writeVarLong(seqNo)),
+                                    READ_TIMEOUT))
                     .join();
             while (response.hasRemaining()) {
                 documents.add(decodeDocument(seqNos[documents.size()], response));
@@ -75,9 +81,11 @@ final class RemoteSources {
         WireWriter writer = new WireWriter();
         long byteCount = 0;
         for (int index = 0; index < seqNos.size() && byteCount < MAX_RESPONSE_BYTES; index++) {
-            StoredOperation stored = copy.historyId() == historyId ? copy.history().readOperation(seqNos.get(index)) : null;
+            StoredOperation stored =
+                    copy.historyId() == historyId ? copy.history().readOperation(seqNos.get(index)) : null;
             if (stored == null) {
-                throw copy.historyId() == historyId && seqNos.get(index) > copy.history().getStableCheckpoint()
+                throw copy.historyId() == historyId
+                                && seqNos.get(index) > copy.history().getStableCheckpoint()
                         ? StoreException.ofUnavailableShard("the copy of shard " + shardId + " is behind the view")
                         : SearchContexts.createMissingError(shardId);
             }

@@ -16,7 +16,6 @@ final class SearchContext {
     /** The heap of one shard's view on its data node, or of its state on the coordinator of a scroll. */
     static final long BYTES_PER_SHARD = 1024;
 
-
     final Map<Integer, ShardView> viewsByShardIndex;
 
     /** Whether the context outlives its request. */
@@ -30,7 +29,7 @@ final class SearchContext {
     private volatile Duration keepAlive = Duration.ZERO;
     private volatile long expiryNanos;
     private SearchTask task;
-private @Nullable SearchTask reservation;
+    private @Nullable SearchTask reservation;
     private @Nullable SearchSource pendingFetch;
     private int referenceCount = 2;
 
@@ -116,7 +115,9 @@ private @Nullable SearchTask reservation;
     synchronized void releaseReference() {
         if (--referenceCount == 0) {
             task.close();
-if (reservation != null) { reservation.close(); }
+            if (reservation != null) {
+                reservation.close();
+            }
             if (lender != null) {
                 lender.releaseReference();
             } else {

@@ -54,17 +54,17 @@ final class SearchContexts {
     }
 
     void retainAsScroll(SearchContext context) {
-context.retainViews(budget);
-}
+        context.retainViews(budget);
+    }
 
-/** Throws status 429 if {@code maxCount} points in time are open. */
+    /** Throws status 429 if {@code maxCount} points in time are open. */
     synchronized void retainAsPointInTime(SearchContext context, Duration keepAlive, int maxCount) {
         if (contexts.values().stream().filter(other -> other.isPointInTime).count() >= maxCount) {
             throw StoreException.ofOverload("this node has [" + maxCount
                     + "] open points in time, the limit of [search.max_open_scroll_context]");
         }
         context.retainViews(budget);
-context.isPointInTime = true;
+        context.isPointInTime = true;
         context.setKeepAlive(keepAlive);
     }
 

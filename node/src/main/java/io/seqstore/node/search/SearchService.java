@@ -173,7 +173,10 @@ public final class SearchService implements AutoCloseable {
         }
         long bodyLength = request.body().toString().length();
         return scrolls.registerScroll(
-                search, request.scrollKeepAlive(), QueryHandler.PARSED_BYTES_PER_BODY_BYTE * bodyLength + SearchContext.BYTES_PER_SHARD * search.getShardCount());
+                search,
+                request.scrollKeepAlive(),
+                QueryHandler.PARSED_BYTES_PER_BODY_BYTE * bodyLength
+                        + SearchContext.BYTES_PER_SHARD * search.getShardCount());
     }
 
     /** Returns a search whose pages the caller requests itself. It must be closed. */

@@ -1,8 +1,8 @@
 package io.seqstore.node.search;
-import io.seqstore.node.shard.LocalCopy;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.storage.History;
@@ -12,7 +12,12 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** A view of a local copy with the history that holds its sources. The open view keeps compaction from dropping them. */
-record ShardView(SearchView view, IndexMetadata index, Supplier<List<String>> indexNames, LocalCopy copy, RemoteSources remoteSources)
+record ShardView(
+        SearchView view,
+        IndexMetadata index,
+        Supplier<List<String>> indexNames,
+        LocalCopy copy,
+        RemoteSources remoteSources)
         implements AutoCloseable {
     List<StoredDocument> loadDocuments(long[] seqNos) {
         try {

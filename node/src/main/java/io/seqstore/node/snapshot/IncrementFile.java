@@ -1,13 +1,11 @@
 package io.seqstore.node.snapshot;
-import io.seqstore.common.batch.OperationType;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.OperationType;
 import io.seqstore.storage.History;
 import io.seqstore.storage.io.BufferedFileWriter;
 import io.seqstore.storage.io.DataFile;
@@ -20,7 +18,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

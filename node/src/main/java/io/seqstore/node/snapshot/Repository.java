@@ -1,7 +1,4 @@
 package io.seqstore.node.snapshot;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
-import java.io.Closeable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,6 +15,7 @@ import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -35,8 +33,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,15 +53,15 @@ public final class Repository {
 
     private static final Map<Path, Monitors> MONITORS = new ConcurrentHashMap<>();
 
-/** Per directory, so that a hung mount blocks no other. Its listings together hold one description. */
-private record Monitors(Object listings, Object lockAttempts) {}
+    /** Per directory, so that a hung mount blocks no other. Its listings together hold one description. */
+    private record Monitors(Object listings, Object lockAttempts) {}
 
     private final Path directory;
-private final Monitors monitors;
+    private final Monitors monitors;
 
     private Repository(Path directory) {
         this.directory = directory;
-monitors = MONITORS.computeIfAbsent(directory, _ -> new Monitors(new Object(), new Object()));
+        monitors = MONITORS.computeIfAbsent(directory, _ -> new Monitors(new Object(), new Object()));
     }
 
     /** Opens {@code location}, which must lie within one of {@code allowedRoots}. A relative location starts at the first. */
@@ -189,20 +189,23 @@ monitors = MONITORS.computeIfAbsent(directory, _ -> new Monitors(new Object(), n
      */
     void deleteSnapshot(String name, Supplier<Set<String>> restoredUuidsSupplier) throws IOException {
         callBlocking(() -> {
-            try (var _ = acquireLock(); var snapshotLock = SnapshotLocks.tryAcquire(resolveSnapshotLock(name), false)) {
+            try (var _ = acquireLock();
+                    var snapshotLock = SnapshotLocks.tryAcquire(resolveSnapshotLock(name), false)) {
                 Set<String> restoredUuids = restoredUuidsSupplier.get();
                 List<String> otherNames = new ArrayList<>(listSnapshotNames());
                 if (!otherNames.remove(validateName(name))) {
                     throw createMissingError(name);
                 }
-                if (snapshotLock == null || (!restoredUuids.isEmpty() && restoredUuids.contains(readSnapshot(name).uuid()))) {
+                if (snapshotLock == null
+                        || (!restoredUuids.isEmpty()
+                                && restoredUuids.contains(readSnapshot(name).uuid()))) {
                     throw new StoreException(
                             503,
                             "concurrent_snapshot_execution_exception",
                             "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
                 }
                 Files.delete(resolveSnapshot(name));
-Files.deleteIfExists(resolveSnapshotLock(name));
+                Files.deleteIfExists(resolveSnapshotLock(name));
                 DISK.syncDirectory(getSnapshotDirectory());
                 return deleteUnusedIncrements(otherNames);
             }
@@ -215,7 +218,9 @@ Files.deleteIfExists(resolveSnapshotLock(name));
             createSnapshotLock(snapshot.name());
             Closeable lock = SnapshotLocks.tryAcquire(resolveSnapshotLock(snapshot.name()), true);
             if (lock == null) {
-                throw new StoreException(503, "concurrent_snapshot_execution_exception",
+                throw new StoreException(
+                        503,
+                        "concurrent_snapshot_execution_exception",
                         "snapshot [" + snapshot.name() + "] is being deleted");
             }
             try {
@@ -348,8 +353,8 @@ Files.deleteIfExists(resolveSnapshotLock(name));
             Json.MAPPER.writeValue(json, snapshot);
         }
         callBlocking(() -> {
-createSnapshotLock(snapshot.name());
-FileFormat.SNAPSHOT.writeFile(
+            createSnapshotLock(snapshot.name());
+            FileFormat.SNAPSHOT.writeFile(
                     DISK,
                     resolveSnapshot(snapshot.name()),
                     writer -> writer.writeByteArray(new byte[0]).writeByteArray(compressed.toByteArray()));

@@ -50,9 +50,10 @@ final class RepositoryThreads {
     }
 
     /** Its threads end when they are idle. */
-static ThreadPoolExecutor createExecutor(String namePrefix, int threadCount) {
+    static ThreadPoolExecutor createExecutor(String namePrefix, int threadCount) {
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
-                threadCount, threadCount,
+                threadCount,
+                threadCount,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),

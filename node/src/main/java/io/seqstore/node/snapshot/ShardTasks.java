@@ -1,6 +1,4 @@
 package io.seqstore.node.snapshot;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
@@ -22,10 +20,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -130,7 +129,8 @@ final class ShardTasks {
         peers.registerHandler(messageType, request -> {
             Task task = decodeJson(request, Task.class);
             Repository repository = Repository.open(allowedRoots, task.location);
-            Executor executor = executors.computeIfAbsent(task.location, _ -> RepositoryThreads.createExecutor("snapshot-", CONCURRENT_TASK_COUNT));
+            Executor executor = executors.computeIfAbsent(
+                    task.location, _ -> RepositoryThreads.createExecutor("snapshot-", CONCURRENT_TASK_COUNT));
             // A task does not start once its response has failed.
             CompletableFuture<WireWriter> response = copies.passReadBarrier(task.shardId)
                     .thenApplyAsync(seqNo -> encodeJson(SnapshotService.callRepository(handler.apply(task))), executor);
@@ -160,7 +160,8 @@ final class ShardTasks {
                                             * copy.store().getStatistics().sizeBytes())
                     && repository.containsFiles(task.shard)
                     && isPrefix(task.shard, history)
-                    && ((!task.verifiesReusedFiles && unreplayableSeqNo < 0) || IncrementFile.isReusable(repository, task.shard, unreplayableSeqNo));
+                    && ((!task.verifiesReusedFiles && unreplayableSeqNo < 0)
+                            || IncrementFile.isReusable(repository, task.shard, unreplayableSeqNo));
             Snapshot.Shard base = reusable ? task.shard : Snapshot.Shard.EMPTY;
             List<Snapshot.Increment> increments = new ArrayList<>(base.increments());
             if (checkpoint > base.computeCheckpoint()) {

@@ -1,6 +1,4 @@
 package io.seqstore.node.snapshot;
-import java.util.function.Supplier;
-import java.io.Closeable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +23,7 @@ import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.storage.io.DirectoryLock;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -32,12 +31,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +62,7 @@ public final class SnapshotService implements AutoCloseable {
     private final ShardTasks tasks;
     private final RepositoryIdentities identities;
     private final SearchService searchService;
-private final CompletableFuture<Void> closure = new CompletableFuture<>();
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
 
     public SnapshotService(Node node, Catalog catalog) {
         this.catalog = catalog;
@@ -153,10 +152,13 @@ private final CompletableFuture<Void> closure = new CompletableFuture<>();
     }
 
     public void deleteSnapshot(Repository repository, String name) throws IOException {
-        repository.deleteSnapshot(name, () -> callUntilClosed(metadataAccess::fetchReportMetadata).getIndices().stream().map(RestoreBlock::findSource)
-                .filter(Objects::nonNull)
-                .map(RestorePlan::parseSnapshotUuid)
-                .collect(Collectors.toSet()));
+        repository.deleteSnapshot(
+                name,
+                () -> callUntilClosed(metadataAccess::fetchReportMetadata).getIndices().stream()
+                        .map(RestoreBlock::findSource)
+                        .filter(Objects::nonNull)
+                        .map(RestorePlan::parseSnapshotUuid)
+                        .collect(Collectors.toSet()));
     }
 
     /**
@@ -200,7 +202,8 @@ private final CompletableFuture<Void> closure = new CompletableFuture<>();
         Closeable lock = repository.acquireRestoreLock(plan.snapshot());
         CompletableFuture<?> completion;
         try {
-            completion = callUntilClosed(() -> CompletableFuture.supplyAsync(() -> restoreIndices(repository, plan), Thread::startVirtualThread));
+            completion = callUntilClosed(() ->
+                    CompletableFuture.supplyAsync(() -> restoreIndices(repository, plan), Thread::startVirtualThread));
         } catch (RuntimeException failure) {
             lock.close();
             throw failure;
@@ -300,7 +303,8 @@ private final CompletableFuture<Void> closure = new CompletableFuture<>();
         List<Snapshot.Index> indices;
         try {
             indices = callUntilClosed(() -> CompletableFuture.supplyAsync(
-                    () -> storeIndices(repository, started, previousShards, verifiesReusedFiles), Thread::startVirtualThread));
+                    () -> storeIndices(repository, started, previousShards, verifiesReusedFiles),
+                    Thread::startVirtualThread));
         } catch (RuntimeException e) {
             repository.recordFailure(started, StoreException.from(e).getReason());
             throw e;
@@ -311,7 +315,10 @@ private final CompletableFuture<Void> closure = new CompletableFuture<>();
     }
 
     private List<Snapshot.Index> storeIndices(
-            Repository repository, Snapshot started, Map<ShardId, Snapshot.Shard> previousShards, boolean verifiesReusedFiles) {
+            Repository repository,
+            Snapshot started,
+            Map<ShardId, Snapshot.Shard> previousShards,
+            boolean verifiesReusedFiles) {
         Map<Long, CompletableFuture<List<Snapshot.Shard>>> shardsByIndexId = new HashMap<>();
         for (IndexMetadata index : findSources(started, metadataAccess.getMetadata())) {
             shardsByIndexId.put(

@@ -1,28 +1,28 @@
 package io.seqstore.tests.cli;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import io.seqstore.tests.http.JsonClient;
-import io.seqstore.tests.http.JsonResponse;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.seqstore.tests.harness.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
+
 import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.InetAddress;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import static io.seqstore.tests.cli.CommandResult.runSeqstore;
-
 import com.sun.net.httpserver.HttpServer;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Commands behind a proxy that closes one connection instead of passing its response on. */
 class LostResponseIT {
@@ -54,38 +54,55 @@ class LostResponseIT {
 
     @Test
     void ingestStoresNoDuplicateAcrossARollover() throws Exception {
-        String url = startProxy(request -> request.contains("/_bulk") && client.post("/logs-app-default/_rollover").isSuccessful());
+        String url = startProxy(request -> request.contains("/_bulk")
+                && client.post("/logs-app-default/_rollover").isSuccessful());
         Path file = Files.writeString(directory.resolve("app.log"), "login\n".repeat(1000));
 
-        assertThat(runSeqstore("ingest", url, "--index=logs-app-default", file.toString()).requireStatus(0))
+        assertThat(runSeqstore("ingest", url, "--index=logs-app-default", file.toString())
+                        .requireStatus(0))
                 .contains("1000 documents stored");
 
         client.post("/logs-app-default/_refresh").requireSuccess();
-        assertThat(client.get("/logs-app-default/_count").requireSuccess().path("count").asInt()).isEqualTo(1000);
+        assertThat(client.get("/logs-app-default/_count")
+                        .requireSuccess()
+                        .path("count")
+                        .asInt())
+                .isEqualTo(1000);
     }
 
     @Test
     void statusWatchesThroughALostConnection() throws Exception {
-        assertThat(runSeqstore("status", "--watch", startProxy(_ -> true)).requireStatus(0)).contains("is green");
+        assertThat(runSeqstore("status", "--watch", startProxy(_ -> true)).requireStatus(0))
+                .contains("is green");
     }
 
     @Test
     void followContinuesAfterAFailedPollAndRepeatsNoLine() throws Exception {
-        client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:10Z")).requireSuccess();
+        client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:10Z"))
+                .requireSuccess();
         Path output = directory.resolve("output");
-        String url = startProxy(request -> request.equals("POST /_search/scroll") && contentOf(output.toFile()).contains("20Z"));
-        Process process = new ProcessBuilder(CommandResult.createSeqstoreCommand("search", url, "--index=followed", "--follow"))
+        String url = startProxy(request -> request.equals("POST /_search/scroll")
+                && contentOf(output.toFile()).contains("20Z"));
+        Process process = new ProcessBuilder(
+                        CommandResult.createSeqstoreCommand("search", url, "--index=followed", "--follow"))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .redirectOutput(output.toFile())
                 .start();
         try {
-            waitUntil("the first line is printed", () -> contentOf(output.toFile()).contains("10Z"));
-            client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:20Z")).requireSuccess();
+            waitUntil(
+                    "the first line is printed",
+                    () -> contentOf(output.toFile()).contains("10Z"));
+            client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:20Z"))
+                    .requireSuccess();
             waitUntil("a response is lost", isResponseLost::get);
-            client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:30Z")).requireSuccess();
-            waitUntil("the last line is printed", () -> !process.isAlive() || contentOf(output.toFile()).contains("30Z"));
+            client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:30Z"))
+                    .requireSuccess();
+            waitUntil(
+                    "the last line is printed",
+                    () -> !process.isAlive() || contentOf(output.toFile()).contains("30Z"));
 
-            assertThat(Files.readAllLines(output)).containsExactly("2020-01-01T00:00:10Z", "2020-01-01T00:00:20Z", "2020-01-01T00:00:30Z");
+            assertThat(Files.readAllLines(output))
+                    .containsExactly("2020-01-01T00:00:10Z", "2020-01-01T00:00:20Z", "2020-01-01T00:00:30Z");
         } finally {
             process.destroy();
         }

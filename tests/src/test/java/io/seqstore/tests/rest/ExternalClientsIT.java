@@ -1,12 +1,11 @@
 package io.seqstore.tests.rest;
-import io.seqstore.tests.cli.CommandResult;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.search.OpenSearchServer;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -155,13 +155,21 @@ class ExternalClientsIT extends SharedCluster {
                 + " \"price\": 0.12345678901234567890, \"trace\": \"12345678901234567890123456789012\"}";
         try (OpenSearchServer openSearch = OpenSearchServer.start()) {
             JsonClient oldClient = openSearch.getClient();
-            oldClient.put("/_index_template/exact", Map.of("index_patterns", "logs-exact-*", "data_stream", Map.of())).requireSuccess();
-            for (String document : List.of("exact/_create/1?refresh&routing=a", "logs-exact-default/_create/1?refresh")) {
+            oldClient
+                    .put("/_index_template/exact", Map.of("index_patterns", "logs-exact-*", "data_stream", Map.of()))
+                    .requireSuccess();
+            for (String document :
+                    List.of("exact/_create/1?refresh&routing=a", "logs-exact-default/_create/1?refresh")) {
                 oldClient.put("/" + document, source).requireSuccess();
                 String name = document.substring(0, document.indexOf('/'));
                 // The second pass stands for a copy that is repeated after an interruption.
                 for (int pass = 0; pass < 2; pass++) {
-                    runProgram(TOOLS + "/python-8/bin/python", script.toString(), oldClient.getBaseUrl(), first.client().getBaseUrl(), name);
+                    runProgram(
+                            TOOLS + "/python-8/bin/python",
+                            script.toString(),
+                            oldClient.getBaseUrl(),
+                            first.client().getBaseUrl(),
+                            name);
                 }
 
                 assertThat(second.countDocuments(name)).isOne();
@@ -175,7 +183,10 @@ class ExternalClientsIT extends SharedCluster {
     void documentedWinstonConfigurationStoresTheOtherLinesOnce() throws Exception {
         Path script = Files.writeString(
                 directory.resolve("winston.cjs"),
-                readExample("js").replace("http://127.0.0.1:9200", first.client().getBaseUrl()).replace("logs-app-", "logs-rejected-") + """
+                readExample("js")
+                                .replace("http://127.0.0.1:9200", first.client().getBaseUrl())
+                                .replace("logs-app-", "logs-rejected-")
+                        + """
                 const logger = require("winston").createLogger({ transports: [transport] });
                 for (let number = 0; number < 20; number++) logger.info("short");
                 logger.info("rejected", { nested: JSON.parse("[".repeat(1500) + "]".repeat(1500)) });
@@ -183,7 +194,14 @@ class ExternalClientsIT extends SharedCluster {
                 """);
         startProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());
 
-        Polling.waitUntil("the last line", () -> second.client().get("/logs-rejected-*/_count?q=message:last").getJson().path("count").asInt() > 0);
+        Polling.waitUntil(
+                "the last line",
+                () -> second.client()
+                                .get("/logs-rejected-*/_count?q=message:last")
+                                .getJson()
+                                .path("count")
+                                .asInt()
+                        > 0);
         assertThat(second.countDocuments("logs-rejected-*")).isEqualTo(21);
     }
 

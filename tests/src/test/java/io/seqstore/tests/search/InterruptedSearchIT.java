@@ -1,6 +1,4 @@
 package io.seqstore.tests.search;
-import java.util.ArrayList;
-import java.util.List;
 
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,8 @@ import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -134,9 +134,11 @@ class InterruptedSearchIT {
 
     @Test
     void openContextsAreChargedPerShard() throws Exception {
-        try (TestCluster cluster = TestCluster.builder(1).withSetting("search.memory_limit", "2mb").start()) {
+        try (TestCluster cluster =
+                TestCluster.builder(1).withSetting("search.memory_limit", "2mb").start()) {
             JsonClient client = cluster.getClient();
-            client.put("/logs", Map.of("settings", Map.of("number_of_shards", 50))).requireSuccess();
+            client.put("/logs", Map.of("settings", Map.of("number_of_shards", 50)))
+                    .requireSuccess();
             List<String> ids = new ArrayList<>();
             JsonResponse response = client.post("/logs/_pit?keep_alive=10m");
             for (; response.isSuccessful() && ids.size() < 100; response = client.post("/logs/_pit?keep_alive=10m")) {

@@ -1,28 +1,30 @@
 package io.seqstore.tests.snapshot;
+
+import static io.seqstore.tests.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.settings.Settings;
+import io.seqstore.rest.Server;
 import io.seqstore.tests.cli.CommandResult;
-import java.time.Duration;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import java.nio.file.Files;
-import java.io.IOException;
+import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import io.seqstore.rest.Server;
-import io.seqstore.common.settings.Settings;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import io.seqstore.tests.harness.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.seqstore.tests.Polling.waitUntil;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The locks of a repository last as long as the work that needs them, and no longer. */
 class RepositoryLockIT {
     private static final String REPOSITORY = "/_snapshot/backups";
     private static final String NODE_NAME = "node-1";
-private static final String WAIT = "?wait_for_completion=true";
+    private static final String WAIT = "?wait_for_completion=true";
 
     @TempDir
     Path sharedDirectory;
@@ -49,21 +51,26 @@ private static final String WAIT = "?wait_for_completion=true";
     @Test
     void restartWithinTheProcessReleasesTheLock(@TempDir Path dataDirectory) throws Exception {
         Settings settings = new Settings(Map.of(
-                "path.data", dataDirectory.toString(),
-                "path.runtime", sharedDirectory.resolve("runtime").toString(),
-                "path.repo", sharedDirectory.toString(),
-                "node.processors", "2",
-"node.name", NODE_NAME,
-                "http.port", "0",
-                "transport.port", "0"));
+                "path.data",
+                dataDirectory.toString(),
+                "path.runtime",
+                sharedDirectory.resolve("runtime").toString(),
+                "path.repo",
+                sharedDirectory.toString(),
+                "node.processors",
+                "2",
+                "node.name",
+                NODE_NAME,
+                "http.port",
+                "0",
+                "transport.port",
+                "0"));
         try (Server server = Server.start(settings)) {
             JsonClient client = connectClient(server);
             registerRepository(client);
             client.put("/logs/_doc/1", "{}").requireSuccess();
             client.put("/_cluster/drain/" + NODE_NAME, null).requireSuccess();
-client.put(
-                            "/unassigned?wait_for_active_shards=0", null)
-                    .requireSuccess();
+            client.put("/unassigned?wait_for_active_shards=0", null).requireSuccess();
             client.put(REPOSITORY + "/first", null).requireSuccess();
         }
 
@@ -71,7 +78,8 @@ client.put(
             JsonClient client = connectClient(server);
             waitUntil(
                     "the next snapshot succeeds",
-                    () -> client.put(REPOSITORY + "/second" + WAIT, Map.of("indices", "logs")).isSuccessful());
+                    () -> client.put(REPOSITORY + "/second" + WAIT, Map.of("indices", "logs"))
+                            .isSuccessful());
             assertThat(getState(client, "first")).isEqualTo("FAILED");
         }
     }
@@ -81,7 +89,9 @@ client.put(
     @EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
     void hungMountOfADataNodeEndsTheSnapshot() throws Exception {
         try (TestCluster cluster = startCluster(3)) {
-            cluster.getClient().put("/logs", Map.of("settings", Map.of("number_of_replicas", 0))).requireSuccess();
+            cluster.getClient()
+                    .put("/logs", Map.of("settings", Map.of("number_of_replicas", 0)))
+                    .requireSuccess();
             String dataNode = cluster.findPrimaryNode("logs", 0);
             JsonClient client = cluster.getClient(dataNode.equals("node-1") ? "node-2" : "node-1");
             client.put("/logs/_doc/1", "{}").requireSuccess();
@@ -99,9 +109,14 @@ client.put(
                 assertThat(tracer.errorReader().readLine()).contains("attached");
                 client.put(REPOSITORY + "/second", null).requireSuccess();
 
-                waitUntil("the snapshot ends", Duration.ofSeconds(120), () -> getState(client, "second").equals("FAILED"));
+                waitUntil(
+                        "the snapshot ends",
+                        Duration.ofSeconds(120),
+                        () -> getState(client, "second").equals("FAILED"));
                 assertThat(client.get(REPOSITORY + "/second").text()).contains("did not respond");
-                waitUntil("the lock is free", () -> client.delete(REPOSITORY + "/second").isSuccessful());
+                waitUntil(
+                        "the lock is free",
+                        () -> client.delete(REPOSITORY + "/second").isSuccessful());
             } finally {
                 tracer.destroyForcibly().waitFor();
             }
@@ -115,7 +130,10 @@ client.put(
     }
 
     private static String getState(JsonClient client, String name) {
-        return client.get(REPOSITORY + "/" + name).requireSuccess().at("/snapshots/0/state").asText();
+        return client.get(REPOSITORY + "/" + name)
+                .requireSuccess()
+                .at("/snapshots/0/state")
+                .asText();
     }
 
     private Path findIncrement() throws IOException {
@@ -125,12 +143,15 @@ client.put(
     }
 
     private TestCluster startCluster(int nodeCount) throws IOException, InterruptedException {
-        TestCluster cluster = TestCluster.builder(nodeCount).withSetting("path.repo", sharedDirectory.toString()).start();
+        TestCluster cluster = TestCluster.builder(nodeCount)
+                .withSetting("path.repo", sharedDirectory.toString())
+                .start();
         registerRepository(cluster.getClient());
         return cluster;
     }
 
     private static void registerRepository(JsonClient client) {
-        client.put(REPOSITORY, Map.of("type", "fs", "settings", Map.of("location", "cluster"))).requireSuccess();
+        client.put(REPOSITORY, Map.of("type", "fs", "settings", Map.of("location", "cluster")))
+                .requireSuccess();
     }
 }

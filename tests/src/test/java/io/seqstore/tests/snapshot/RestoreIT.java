@@ -1,5 +1,4 @@
 package io.seqstore.tests.snapshot;
-import java.io.IOException;
 
 import static io.seqstore.tests.snapshot.SnapshotIT.flipLastByte;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -124,7 +124,8 @@ class RestoreIT {
             client.post("/logs/_forcemerge").requireSuccess();
             return client.get("/logs/_operations?shard=0&from_seq_no=2").status() == 410;
         });
-        client.put(REPOSITORY + "/after" + WAIT, Map.of("verify_reused_files", false)).requireSuccess();
+        client.put(REPOSITORY + "/after" + WAIT, Map.of("verify_reused_files", false))
+                .requireSuccess();
         client.delete(REPOSITORY + "/before").requireSuccess();
 
         List<Path> laterFiles = listIncrements();
@@ -140,17 +141,26 @@ class RestoreIT {
                  "mappings": {"dynamic_templates": [{"strings": {"match_mapping_type": "string",
                    "mapping": {"type": "keyword", "fields": {"{name}_text": {"type": "text"}}}}}]}}""").requireSuccess();
         for (int start = 0; start < 50_000; start += 5_000) {
-            client.put("/logs/_doc/" + start + "?refresh",
-                            IntStream.range(start, start + 5_000).boxed()
+            client.put(
+                            "/logs/_doc/" + start + "?refresh",
+                            IntStream.range(start, start + 5_000)
+                                    .boxed()
                                     .collect(Collectors.toMap(number -> "attribute_" + number, _ -> "x")))
                     .requireSuccess();
         }
-Polling.waitUntil("every field has a type", Duration.ofMinutes(5), () -> client.get("/logs/_mapping").isSuccessful());
+        Polling.waitUntil(
+                "every field has a type",
+                Duration.ofMinutes(5),
+                () -> client.get("/logs/_mapping").isSuccessful());
         createSnapshot("first", "*");
         client.delete("/logs").requireSuccess();
 
         assertThat(restoreSnapshot("first", Map.of()).status()).isEqualTo(200);
-        assertThat(client.get("/logs/_count?q=attribute_49999.attribute_49999_text:x").requireSuccess().path("count").asInt()).isOne();
+        assertThat(client.get("/logs/_count?q=attribute_49999.attribute_49999_text:x")
+                        .requireSuccess()
+                        .path("count")
+                        .asInt())
+                .isOne();
     }
 
     @Test

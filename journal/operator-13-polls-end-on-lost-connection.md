@@ -1,11 +1,11 @@
 # operator-13: Polling commands ended on a lost connection
 
 Found by the independent test of the operator's tools: `status --watch` exited 1 if its node died during a request. `drain` and
-`search --follow` (known-44) retried nothing.
+`search --follow` (known-44, connectors-8) retried nothing.
 
 **Cause.** Only a refused connection counted as transient.
 
-**Fix.** `Polls.retryPoll` repeats a poll after a network failure, an overload, an outage or a lost scroll. A failed poll of
+**Fix.** `PollingClient` repeats a poll, on any URL that answers, after a network failure, an overload, an outage or a lost scroll. A failed poll of
 `search --follow` forgets no printed line.
 
 **Test.** `LostResponseIT.statusWatchesThroughALostConnection` and `followContinuesAfterAFailedPollAndRepeatsNoLine`.

@@ -1,8 +1,8 @@
 package io.seqstore.cli;
+import io.seqstore.cli.console.PollingClient;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.console.ConnectionOptions;
-import io.seqstore.cli.console.Polls;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -25,7 +25,8 @@ final class DrainCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String path = "/_cluster/drain/" + RestClient.encodeComponent(nodeName);
-        try (RestClient client = connection.openClient()) {
+        try (PollingClient poller = new PollingClient(connection)) {
+RestClient client = poller.getClient();
             if (cancel) {
                 client.requestJson("DELETE", path, "");
                 System.out.println(nodeName + " accepts copies again");
@@ -34,7 +35,7 @@ final class DrainCommand implements Callable<Integer> {
             long printedCount = -1;
             for (JsonNode state = client.requestJson("PUT", path, "");
                     ;
-                    state = Polls.retryPoll(() -> client.getJson(path))) {
+                    state = poller.retryPoll(current -> current.getJson(path))) {
                 long remainingCount = state.required("remaining_copies").asLong();
                 if (remainingCount != printedCount) {
                     System.out.println(nodeName + " holds " + remainingCount + " copies");

@@ -1,11 +1,11 @@
 package io.seqstore.cli;
+import io.seqstore.cli.console.PollingClient;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.cli.console.ConnectionOptions;
-import io.seqstore.cli.console.Polls;
 import io.seqstore.cli.console.Terminal;
 import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
@@ -79,7 +79,8 @@ final class SearchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         long lookbackMillis = Quantities.parseDuration(lookback).toMillis();
-        try (RestClient client = connection.openClient()) {
+        try (PollingClient poller = new PollingClient(connection)) {
+RestClient client = poller.getClient();
             long windowMillis = 0;
             if (follow) {
                 // Marks the older matches, which --size excludes, before the search whose hits are printed.
@@ -109,7 +110,7 @@ final class SearchCommand implements Callable<Integer> {
                 // newest hit.
                 long previousNewestMillis = newestMillis;
                 long fromMillis = windowMillis - lookbackMillis;
-                Polls.retryPoll(() -> pollMatches(client, fromMillis, this::printHit));
+                poller.retryPoll(current -> pollMatches(current, fromMillis, this::printHit));
                 windowMillis = previousNewestMillis;
             }
             return 0;

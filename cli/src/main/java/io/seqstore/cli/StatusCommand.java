@@ -1,8 +1,8 @@
 package io.seqstore.cli;
+import io.seqstore.cli.console.PollingClient;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.console.ConnectionOptions;
-import io.seqstore.cli.console.Polls;
 import io.seqstore.cli.console.Terminal;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
@@ -28,10 +28,10 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (RestClient client = connection.openClient()) {
+        try (PollingClient poller = new PollingClient(connection)) {
             while (true) {
-                Polls.Poll<JsonNode> poll = () -> client.getJson("/_cluster/overview");
-                JsonNode overview = watch ? Polls.retryPoll(poll) : poll.fetchResult();
+                PollingClient.Poll<JsonNode> poll = client -> client.getJson("/_cluster/overview");
+                JsonNode overview = watch ? poller.retryPoll(poll) : poll.fetchResult(poller.getClient());
                 System.out.print(watch && Terminal.isInteractive() ? "\033[H\033[2J" : "");
                 printOverview(overview);
                 boolean green = overview.path("status").asText().equals("green");

@@ -1,4 +1,6 @@
 package io.seqstore.tests.format;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,8 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A secured cluster of three nodes that release 0.1.0 wrote, and that was then killed, opens whole. The first test also
- * writes {@code target/cluster-fixture.zip}, of which the fixture is a copy. Never replace that fixture.
+ * A secured cluster of three nodes that a release wrote, and that was then killed, opens whole. The first test also
+ * writes {@code target/VERSION-cluster.zip}, of which each fixture is a copy. Never replace a fixture.
  */
 class ClusterFixtureIT {
     private static final String[] NODES = {"node-1", "node-2", "node-3"};
@@ -62,16 +64,16 @@ class ClusterFixtureIT {
                 .requireStatus(0);
     }
 
-    @Test
-    @Tag("external")
-    void opensAClusterOfTheRealRelease() throws Exception {
+    @ParameterizedTest
+@ValueSource(strings = {"0.1.0", "0.2.0"})
+@Tag("external") void opensAClusterOfTheRealRelease(String version) throws Exception {
         try (TestCluster cluster = createCluster()) {
-            ReleaseBuild.selectRelease(cluster, NODES);
+            ReleaseBuild.selectVersion(version, cluster, NODES);
             cluster.startAllNodes();
             JsonNode expected = writeContent(cluster);
             cluster.killNodes(NODES);
 
-            Path archive = CommandResult.HOME.resolve("tests/target/cluster-fixture.zip");
+            Path archive = CommandResult.HOME.resolve("tests/target/" + version + "-cluster.zip");
             Files.deleteIfExists(archive);
             try (var zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
                 for (String name : NODES) {
@@ -86,10 +88,11 @@ class ClusterFixtureIT {
         }
     }
 
-    @Test
-    void opensTheFixture() throws Exception {
+    @ParameterizedTest
+@ValueSource(strings = {"0.1.0", "0.2.0"})
+void opensTheFixture(String version) throws Exception {
         try (TestCluster cluster = createCluster();
-                var zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-fixtures/0.1.0-cluster.zip"))) {
+                var zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-fixtures/" + version + "-cluster.zip"))) {
             for (String name : NODES) {
                 FormatFixtureIT.copyFiles(
                         zip.getPath(name), cluster.getNode(name).getDataDirectory());

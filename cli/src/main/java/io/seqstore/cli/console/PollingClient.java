@@ -1,4 +1,5 @@
 package io.seqstore.cli.console;
+import io.seqstore.client.RestClient;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -7,25 +8,43 @@ import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.Set;
 
-/** Repeats the poll of a long-running command through restarts and failovers. */
-public final class Polls {
+/** Repeats the polls of a long-running command through restarts and failovers, on any URL that answers. */
+public final class PollingClient implements AutoCloseable {
     /** A request that has no effect, so that it can be repeated. */
     public interface Poll<T> {
-        T fetchResult() throws IOException;
+        T fetchResult(RestClient client) throws IOException;
     }
 
-    private Polls() {}
+    private final ConnectionOptions connection;
+    private RestClient client;
 
-    public static <T> T retryPoll(Poll<T> poll) throws IOException, InterruptedException {
+    public PollingClient(ConnectionOptions connection) throws IOException {
+        this.connection = connection;
+        client = connection.openClient();
+    }
+
+    /** Returns the current client, for a request that is not to be repeated. */
+    public RestClient getClient() {
+        return client;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    public <T> T retryPoll(Poll<T> poll) throws IOException, InterruptedException {
         while (true) {
             try {
-                return poll.fetchResult();
+                return poll.fetchResult(client);
             } catch (IOException failure) {
                 if (!isTransient(failure)) {
                     throw failure;
                 }
                 System.err.println(Terminal.escapeText("waiting: " + failure.getMessage()));
                 Thread.sleep(1000);
+client.close();
+client = connection.openClient();
             }
         }
     }

@@ -1,8 +1,8 @@
 package io.seqstore.cli;
-import io.seqstore.cli.console.PollingClient;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.cli.console.PollingClient;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -26,7 +26,7 @@ final class DrainCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         String path = "/_cluster/drain/" + RestClient.encodeComponent(nodeName);
         try (PollingClient poller = new PollingClient(connection)) {
-RestClient client = poller.getClient();
+            RestClient client = poller.getClient();
             if (cancel) {
                 client.requestJson("DELETE", path, "");
                 System.out.println(nodeName + " accepts copies again");

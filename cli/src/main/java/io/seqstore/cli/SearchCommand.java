@@ -1,11 +1,11 @@
 package io.seqstore.cli;
-import io.seqstore.cli.console.PollingClient;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.cli.console.PollingClient;
 import io.seqstore.cli.console.Terminal;
 import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
@@ -80,7 +80,7 @@ final class SearchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         long lookbackMillis = Quantities.parseDuration(lookback).toMillis();
         try (PollingClient poller = new PollingClient(connection)) {
-RestClient client = poller.getClient();
+            RestClient client = poller.getClient();
             long windowMillis = 0;
             if (follow) {
                 // Marks the older matches, which --size excludes, before the search whose hits are printed.

@@ -1,10 +1,9 @@
 package io.seqstore.cli;
-import io.seqstore.cli.console.PollingClient;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.console.ConnectionOptions;
+import io.seqstore.cli.console.PollingClient;
 import io.seqstore.cli.console.Terminal;
-import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.TreeMap;

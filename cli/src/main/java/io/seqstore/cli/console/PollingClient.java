@@ -1,9 +1,9 @@
 package io.seqstore.cli.console;
-import io.seqstore.client.RestClient;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.seqstore.client.ResponseException;
+import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.Set;
@@ -43,8 +43,8 @@ public final class PollingClient implements AutoCloseable {
                 }
                 System.err.println(Terminal.escapeText("waiting: " + failure.getMessage()));
                 Thread.sleep(1000);
-client.close();
-client = connection.openClient();
+                client.close();
+                client = connection.openClient();
             }
         }
     }

@@ -83,8 +83,8 @@ class LostResponseIT {
         Path output = directory.resolve("output");
         String url = startProxy(request -> request.equals("POST /_search/scroll")
                 && contentOf(output.toFile()).contains("20Z"));
-        Process process = new ProcessBuilder(
-                        CommandResult.createSeqstoreCommand("search", url + "," + client.getBaseUrl(), "--index=followed", "--follow"))
+        Process process = new ProcessBuilder(CommandResult.createSeqstoreCommand(
+                        "search", url + "," + client.getBaseUrl(), "--index=followed", "--follow"))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .redirectOutput(output.toFile())
                 .start();
@@ -95,7 +95,7 @@ class LostResponseIT {
             client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:20Z"))
                     .requireSuccess();
             waitUntil("a response is lost", isResponseLost::get);
-proxy.stop(0);
+            proxy.stop(0);
             client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:30Z"))
                     .requireSuccess();
             waitUntil(

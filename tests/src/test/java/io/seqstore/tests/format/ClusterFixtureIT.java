@@ -1,6 +1,4 @@
 package io.seqstore.tests.format;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static io.seqstore.tests.Polling.retryUntilSuccess;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.controller.raft.RaftFixtures;
 import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.tests.cli.CommandResult;
@@ -25,8 +24,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A secured cluster of three nodes that a release wrote, and that was then killed, opens whole. The first test also
@@ -65,8 +65,9 @@ class ClusterFixtureIT {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"0.1.0", "0.2.0"})
-@Tag("external") void opensAClusterOfTheRealRelease(String version) throws Exception {
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @Tag("external")
+    void opensAClusterOfTheRealRelease(String version) throws Exception {
         try (TestCluster cluster = createCluster()) {
             ReleaseBuild.selectVersion(version, cluster, NODES);
             cluster.startAllNodes();
@@ -89,14 +90,20 @@ class ClusterFixtureIT {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"0.1.0", "0.2.0"})
-void opensTheFixture(String version) throws Exception {
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void opensTheFixture(String version) throws Exception {
         try (TestCluster cluster = createCluster();
-                var zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-fixtures/" + version + "-cluster.zip"))) {
+                var zip = FileSystems.newFileSystem(
+                        Path.of("src/test/resources/format-fixtures/" + version + "-cluster.zip"))) {
             for (String name : NODES) {
                 FormatFixtureIT.copyFiles(
                         zip.getPath(name), cluster.getNode(name).getDataDirectory());
-                recordFingerprint(cluster.getNode(name).getDataDirectory().resolve("controller/marker"));
+                if (version.equals("0.1.0")) {
+                    recordFingerprint(cluster.getNode(name).getDataDirectory().resolve("controller/marker"));
+                } else {
+                    RaftFixtures.recordFingerprint(
+                            cluster.getNode(name).getDataDirectory().resolve("raft"));
+                }
             }
             FormatFixtureIT.copyFiles(zip.getPath("repositories"), directory.resolve("repositories"));
             verifyContent(cluster, Json.MAPPER.readTree(Files.readString(zip.getPath("expected.json"))));

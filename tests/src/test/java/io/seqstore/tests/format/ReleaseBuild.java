@@ -8,10 +8,10 @@ final class ReleaseBuild {
     private ReleaseBuild() {}
 
     static void selectRelease(TestCluster cluster, String... nodeNames) {
-selectVersion("0.1.0", cluster, nodeNames);
-}
+        selectVersion("0.1.0", cluster, nodeNames);
+    }
 
-static void selectVersion(String version, TestCluster cluster, String... nodeNames) {
+    static void selectVersion(String version, TestCluster cluster, String... nodeNames) {
         for (String name : nodeNames) {
             cluster.setClassPath(name, TestTools.getPath("seqstore-" + version + "/cli/target/lib") + "/*");
         }

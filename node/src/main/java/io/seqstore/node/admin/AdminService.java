@@ -151,7 +151,7 @@ public final class AdminService implements AutoCloseable {
         if (action == CopyMaintenance.Action.FORCE_MERGE) {
             // The log of a node that held a copy earlier can still have its sources.
             peers.getMetadata().getNodes().stream()
-                    .filter(node -> node.isReachable() && node.descriptor().hasDataRole())
+                    .filter(node -> node.descriptor().hasDataRole())
                     .forEach(node -> shardsByNode.putIfAbsent(node.name(), List.of()));
         }
         return maintenance.maintainCopies(shardsByNode, totalCopyCount, action);

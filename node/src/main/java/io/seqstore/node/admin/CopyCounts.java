@@ -3,7 +3,7 @@ package io.seqstore.node.admin;
 import io.seqstore.common.metadata.IndexMetadata;
 import java.util.Collection;
 
-/** The {@code _shards} object of a broadcast request. Copies that are unassigned or absent count only in {@code total}. */
+/** The {@code _shards} object of a broadcast request. Copies that are unassigned or absent count only in {@code total}, but a force merge counts each absent data node as failed. */
 public record CopyCounts(int total, int successful, int failed) {
     public static int countCopies(Collection<IndexMetadata> indices) {
         return indices.stream()

@@ -66,19 +66,29 @@ final class CopyMaintenance {
 
     CompletableFuture<CopyCounts> maintainCopies(
             Map<String, List<ShardId>> shardsByNode, int totalCopyCount, Action action) {
-        int requestedCount = shardsByNode.values().stream().mapToInt(List::size).sum();
-        return Futures.collectSuccesses(shardsByNode.entrySet(), entry -> {
-                    WireWriter request = new WireWriter()
-                            .writeEnum(action)
-                            .writeCollection(entry.getValue(), (shardId, writer) -> writer.writeShardId(shardId));
-                    return peers.sendRequest(entry.getKey(), Lane.SEARCH, MessageTypes.MAINTENANCE, request, TIMEOUT)
-                            .thenApply(WireReader::readVarInt);
-                })
-                .thenApply(counts -> {
-                    int successCount =
-                            counts.stream().mapToInt(Integer::intValue).sum();
-                    return new CopyCounts(totalCopyCount, successCount, requestedCount - successCount);
-                });
+
+        return Futures.collectResults(
+                        shardsByNode.entrySet(), entry -> maintainNode(entry.getKey(), entry.getValue(), action))
+                .thenApply(counts -> new CopyCounts(
+                        totalCopyCount,
+                        counts.stream().mapToInt(CopyCounts::successful).sum(),
+                        counts.stream().mapToInt(CopyCounts::failed).sum()));
+    }
+
+    /** A node that is absent or fails counts as a failure even without a copy, because its log is not erased. */
+    private CompletableFuture<CopyCounts> maintainNode(String nodeName, List<ShardId> shardIds, Action action) {
+        int copyCount = shardIds.size();
+        CopyCounts failure = new CopyCounts(copyCount, 0, Math.max(1, copyCount));
+        if (!peers.isReachable(nodeName)) {
+            return CompletableFuture.completedFuture(failure);
+        }
+        WireWriter request = new WireWriter()
+                .writeEnum(action)
+                .writeCollection(shardIds, (shardId, writer) -> writer.writeShardId(shardId));
+        return peers.sendRequest(nodeName, Lane.SEARCH, MessageTypes.MAINTENANCE, request, TIMEOUT)
+                .thenApply(WireReader::readVarInt)
+                .thenApply(successCount -> new CopyCounts(copyCount, successCount, copyCount - successCount))
+                .exceptionally(_ -> failure);
     }
 
     /** Returns whether the action succeeded. The barrier makes it cover every acknowledged write on an in-sync copy. */

@@ -80,6 +80,37 @@ class ErasureIT {
         }
     }
 
+    @Test
+    void forceMergeFailsUntilAnAbsentNodeIsRemoved() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.builder(2).withDedicatedControllers().start()) {
+            cluster.getClient()
+                    .put("/logs", Map.of("settings", Map.of("number_of_replicas", 0)))
+                    .requireSuccess();
+            String holder = cluster.findPrimaryNode("logs", 0);
+            String other = cluster.getDataNodeNames().stream()
+                    .filter(name -> !name.equals(holder))
+                    .findAny()
+                    .orElseThrow();
+            JsonClient client = cluster.getClient(holder);
+            cluster.stopNodes(other);
+
+            assertThat(client.post("/logs/_forcemerge")
+                            .requireSuccess()
+                            .at("/_shards/failed")
+                            .asInt())
+                    .isOne();
+            waitUntil(
+                    "the node is removed",
+                    () -> client.delete("/_cluster/nodes/" + other).isSuccessful());
+            assertThat(client.post("/logs/_forcemerge")
+                            .requireSuccess()
+                            .at("/_shards/failed")
+                            .asInt())
+                    .isZero();
+        }
+    }
+
     private static List<Path> findFilesWithSecret(TestCluster cluster) {
         return retryUntilSuccess(
                 "all files are read",

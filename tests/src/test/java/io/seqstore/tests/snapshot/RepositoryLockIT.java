@@ -111,7 +111,7 @@ class RepositoryLockIT {
 
                 waitUntil(
                         "the snapshot ends",
-                        Duration.ofSeconds(120),
+                        Duration.ofMinutes(2),
                         () -> getState(client, "second").equals("FAILED"));
                 assertThat(client.get(REPOSITORY + "/second").text()).contains("did not respond");
                 waitUntil(

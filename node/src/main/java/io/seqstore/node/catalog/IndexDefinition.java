@@ -152,5 +152,10 @@ public record IndexDefinition(
         rejectUnsupportedSettings();
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
         Mapping.compose(mappings);
+        requireMappingLevel(metadata);
+    }
+
+    void requireMappingLevel(ClusterMetadata metadata) {
+        mappings.forEach(mapping -> MappingLevels.requireFeatureLevel(metadata, mapping));
     }
 }

@@ -17,6 +17,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.MappingLevels;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.node.fields.FieldCatalogs;
@@ -255,6 +256,7 @@ public final class IndexEndpoints {
 
     private RestResponse updateMappings(RestRequest request) {
         ObjectNode update = MappingBodies.parseBody(request);
+        MappingLevels.requireFeatureLevel(catalog.getMetadataAccess().getMetadata(), update);
         // This decides the fields of the acknowledged writes, against which the update is checked.
         var _ = fieldCatalogReader.apply(
                 IndexParameters.resolveIndices(catalog, request).indices());

@@ -352,7 +352,7 @@ final class LocalShard implements CopyExecutor {
 
         boolean awaitingRemoval = current.findCandidate(config.nodeName()) != null
                 && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
-        boolean recoverable = state instanceof Failed failed && !failed.corrupt();
+        boolean recoverable = state instanceof Failed failed ? !failed.corrupt() : host.getPorts().storage().isUnreadable(shardId);
         // The controller replaces an unusable copy of a new shard, which would not help against a failed disk.
         boolean awaitingRestart = current.primaryTerm() == 0 && recoverable;
         if (awaitingRestart

@@ -1,4 +1,6 @@
 package io.seqstore.storage;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Set;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.history.OperationCache;
@@ -24,10 +26,13 @@ final class StorageContext {
     final LongAdder scrubbedBytes = new LongAdder();
     final AtomicBoolean threadFailed = new AtomicBoolean();
 
-    /** The log records of the copies that recovery found corrupt, which are kept for {@link CopySalvage}. */
+    /** The log records of the copies that recovery did not open, which are kept for the next start or {@link CopySalvage}. */
     final Map<ShardId, RecordRange> unrecoveredRanges = new ConcurrentSkipListMap<>();
 
-    volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
+    /** The copies that an I/O error kept recovery from opening. */
+final Set<ShardId> unreadableShards = new ConcurrentSkipListSet<>();
+
+volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
 
     /** The earliest wall clock of the cluster. It can block. */
     volatile LongSupplier earliestClock = () -> Long.MAX_VALUE;

@@ -1,4 +1,7 @@
 package io.seqstore.storage;
+import io.seqstore.storage.io.UnsupportedFormatException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the copies of a node from their manifests and applies the log records that follow them. */
 final class StorageRecovery implements WalVisitor {
+private static final Logger LOGGER = LoggerFactory.getLogger(StorageRecovery.class);
+
     private final Map<ShardId, StoredCopy> copies = new TreeMap<>();
     private final Map<ShardId, Long> manifestPositions = new TreeMap<>();
     private final Map<ShardId, RecordRange> recordRanges = new TreeMap<>();
@@ -52,23 +57,14 @@ final class StorageRecovery implements WalVisitor {
         }
     }
 
-    /** Returns the intact copies. Corrupt ones are durably marked; any other failure is thrown. */
+    /** Returns the intact copies. Corrupt ones are durably marked, and those with an I/O error stay as they are. */
     static Map<ShardId, StoredCopy> recoverCopies(StorageContext context, CopyDirectories directories)
             throws IOException {
         StorageRecovery recovery = new StorageRecovery(context, directories);
         for (ShardId shardId : recovery.shardIds) {
-            CopyDirectory directory = directories.resolveDirectory(shardId);
-            Manifest manifest = directories.recoverDirectory(directory, context.wal.getFlushedPosition(shardId));
-            if (manifest != null) {
-                if (directories.getUsableBytes() < 2 * context.config.walBytes()) {
-                    directories.truncateLastSegment(directory, manifest.files());
-                }
-                recovery.copies.put(shardId, new StoredCopy(shardId, directory, context, manifest));
-                recovery.manifestPositions.put(shardId, manifest.walPosition());
-                context.wal.recordFlush(shardId, manifest.walPosition());
-            }
-        }
-        context.wal.recover(
+            recovery.openCopy(shardId);
+}
+context.wal.recover(
                 recovery, recovery.manifestPositions.values().stream().reduce(0L, Math::max));
         recovery.copies.values().forEach(StoredCopy::retainStagedFiles);
         for (ShardId shardId : directories.listShards()) {
@@ -80,6 +76,27 @@ final class StorageRecovery implements WalVisitor {
         }
         return recovery.copies;
     }
+
+private void openCopy(ShardId shardId) throws IOException {
+CopyDirectory directory = directories.resolveDirectory(shardId);
+long position = context.wal.getFlushedPosition(shardId);
+try {
+Manifest manifest = directories.recoverDirectory(directory, position);
+if (manifest == null) { return; }
+if (directories.getUsableBytes() < 2 * context.config.walBytes()) {
+directories.truncateLastSegment(directory, manifest.files());
+}
+copies.put(shardId, new StoredCopy(shardId, directory, context, manifest));
+position = manifest.walPosition();
+} catch (UnsupportedFormatException e) {
+throw e;
+} catch (IOException e) {
+LOGGER.error("cannot open {}; its files stay, and the next start tries again", directory.path(), e);
+context.unreadableShards.add(shardId);
+}
+manifestPositions.put(shardId, position);
+context.wal.recordFlush(shardId, position);
+}
 
     @Override
     public void onRecord(WalRecord record, long endPosition) throws IOException {
@@ -101,6 +118,11 @@ final class StorageRecovery implements WalVisitor {
     @Override
     public void onCorruption(@Nullable ShardId shardId, long endPosition, String reason) throws IOException {
         for (ShardId affectedShardId : shardId == null ? shardIds : List.of(shardId)) {
+if (context.unreadableShards.contains(affectedShardId) && endPosition > requireNonNull(manifestPositions.get(affectedShardId))) {
+// The next start may no longer see the damage.
+CopyDirectories.markCorrupt(directories.resolveDirectory(affectedShardId), reason);
+context.unreadableShards.remove(affectedShardId);
+}
             applyIfUnflushed(affectedShardId, endPosition, copy -> {
                 throw new CorruptDataException(reason);
             });
@@ -140,7 +162,9 @@ final class StorageRecovery implements WalVisitor {
         try {
             copy.guard.runMutation(() -> action.applyTo(copy));
         } catch (StoreException e) {
-            if (!copy.guard.isMarkedCorrupt()) {
+            if (copy.guard.hasIoFailure()) {
+context.unreadableShards.add(shardId);
+} else if (!copy.guard.isMarkedCorrupt()) {
                 throw new IOException("cannot recover " + copy.getDirectory() + ": " + e.getReason(), e);
             }
             copies.remove(shardId);

@@ -1,4 +1,6 @@
 package io.seqstore.storage.wal;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * failed write or fsync fails the log permanently.
  */
 public final class WriteAheadLog implements Closeable {
+private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+
     /** Bounds the memory that recovery needs for one frame. A larger record gets a frame of its own. */
     private static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -38,6 +42,7 @@ public final class WriteAheadLog implements Closeable {
     private final WalDirectory directory;
     private final long fileBytes;
 
+
     // Guarded by this.
     private final Deque<Frame> pendingFrames = new ArrayDeque<>();
     private volatile long appendedPosition;
@@ -46,7 +51,8 @@ public final class WriteAheadLog implements Closeable {
     private final ReentrantLock commitLock = new ReentrantLock(true);
     private final ByteBuffer writeBuffer;
     private final byte[] recordHeader = new byte[WalFormat.RECORD_HEADER_BYTES];
-    private @Nullable WalFile file;
+    private final PositionMarker marker;
+private @Nullable WalFile file;
 
     private final Object trimLock = new Object();
     private final LongAdder syncNanos = new LongAdder();
@@ -63,7 +69,8 @@ public final class WriteAheadLog implements Closeable {
      */
     public WriteAheadLog(Disk disk, Path path, long fileBytes, int newSalt) throws IOException {
         directory = new WalDirectory(disk, path, createFormat(fileBytes, newSalt));
-        this.fileBytes = fileBytes;
+        marker = new PositionMarker(disk, path);
+this.fileBytes = fileBytes;
         writeBuffer = fileBytes < MAX_WRITE_BUFFER_BYTES
                 ? ByteBuffer.allocate((int) fileBytes)
                 : ByteBuffer.allocateDirect(MAX_WRITE_BUFFER_BYTES);
@@ -88,27 +95,40 @@ public final class WriteAheadLog implements Closeable {
      * @param knownPosition a position known to have been durable, as each flushed one is; a shorter log is corrupt
      */
     public void recover(WalVisitor visitor, long knownPosition) throws IOException {
-        long minimumEndPosition =
-                directory.getFlushedPositions().values().stream().reduce(knownPosition, Math::max);
+        long minimumEndPosition = directory.getFlushedPositions().values().stream().reduce(Math.max(knownPosition, marker.getPosition()), Math::max);
         long endPosition = directory.replayFiles(visitor);
-        if (endPosition < minimumEndPosition) {
-            visitor.onCorruption(
-                    null,
-                    Long.MAX_VALUE,
-                    "the write-ahead log ends at position=" + endPosition + ", but position=" + minimumEndPosition
-                            + " was durable");
+        if (!verifyEndPosition(visitor, endPosition, minimumEndPosition)) {
             endPosition = minimumEndPosition;
             directory.createFile(endPosition).close();
             directory.trimFiles(endPosition, visitor.listRetainedRanges());
         }
-        appendedPosition = endPosition;
+        try {
+// The last frame may have been synced without its marker, and will be acknowledged now.
+marker.advanceTo(endPosition);
+} catch (IOException e) {
+if (marker.getPosition() > 0) { throw e; }
+// A node must start with a full disk, on which the first marker may not fit. The next commit creates it.
+LOGGER.warn("cannot create the position marker of the write-ahead log: {}", e.toString());
+}
+appendedPosition = endPosition;
         durablePosition = endPosition;
     }
 
     /** Replays the log of a stopped node, as {@link #recover} does. */
     public static void replayExistingLog(Disk disk, Path path, WalVisitor visitor) throws IOException {
-        new WalDirectory(disk, path, null).replayFiles(visitor);
-    }
+        long endPosition = new WalDirectory(disk, path, null).replayFiles(visitor);
+var _ = verifyEndPosition(visitor, endPosition, new PositionMarker(disk, path).getPosition());
+}
+
+/** Returns whether the log reaches {@code minimumEndPosition}. Otherwise any copy may have lost records. */
+private static boolean verifyEndPosition(WalVisitor visitor, long endPosition, long minimumEndPosition) throws IOException {
+if (endPosition < minimumEndPosition) {
+visitor.onCorruption(null, Long.MAX_VALUE,
+                    "the write-ahead log ends at position=" + endPosition + ", but position=" + minimumEndPosition
+                            + " was durable");
+}
+return endPosition >= minimumEndPosition;
+}
 
     /** Sets a non-blocking action that runs when the first record of a group is appended. */
     public void setAppendListener(Runnable appendListener) {
@@ -265,8 +285,11 @@ public final class WriteAheadLog implements Closeable {
         syncNanos.add(System.nanoTime() - startNanos);
         syncCount.increment();
         FaultPoints.hit("wal.after_fsync");
-        // With the marker, recovery also detects damage that resembles an unwritten sector.
+        // With the end marker, recovery also detects damage that resembles an unwritten sector.
         target.writeEndMarker(position);
+if (marker.getPosition() <= target.getStartPosition()) {
+marker.advanceTo(position);
+}
         durablePosition = position;
     }
 

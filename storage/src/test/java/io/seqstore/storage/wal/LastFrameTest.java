@@ -143,6 +143,7 @@ class LastFrameTest {
         private final int frameOffset;
         private final byte[] oldContent;
         private final byte[] newContent;
+private final MemoryDisk diskBeforeLastFrame;
 
         LogImage(boolean recycled, int precedingFrameCount) throws IOException {
             WriteAheadLog log = openLog(disk, new Replay());
@@ -159,6 +160,7 @@ class LastFrameTest {
             frameOffset = precedingFrameCount * FRAME_BYTES;
             oldContent = readLastFile();
             assertThat(oldContent.length > frameOffset + FRAME_BYTES).isEqualTo(recycled);
+diskBeforeLastFrame = disk.copyAfterPowerLoss(new SplittableRandom(1));
             commitFrames(log, 1);
             newContent = Arrays.copyOf(oldContent, Math.max(oldContent.length, frameOffset + FRAME_BYTES));
             System.arraycopy(readLastFile(), frameOffset, newContent, frameOffset, FRAME_BYTES);
@@ -208,7 +210,7 @@ class LastFrameTest {
 
         /** Recovers with {@code content} in the last file, and checks that a second recovery agrees. */
         private Outcome recoverLog(byte[] content) throws IOException {
-            MemoryDisk recoveredDisk = disk.copyAfterPowerLoss(random);
+            MemoryDisk recoveredDisk = diskBeforeLastFrame.copyAfterPowerLoss(random);
             recoveredDisk.writeAtomically(lastFile, content);
             Replay replay = new Replay();
             long endPosition = openLog(recoveredDisk, replay).getDurablePosition();

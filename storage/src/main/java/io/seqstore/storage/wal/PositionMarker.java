@@ -1,0 +1,53 @@
+package io.seqstore.storage.wal;
+
+import io.seqstore.storage.io.Disk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/**
+ * An empty file whose name is a position through which the log was durable. A later log file proves that an earlier one
+ * existed, and this marker proves it of the newest. It advances by a rename, which needs no free space. Not thread-safe.
+ */
+final class PositionMarker {
+    private static final String PREFIX = "durable-";
+    private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "[0-7][0-9a-f]{15}");
+
+    private final Disk disk;
+    private final Path directory;
+    private long position;
+
+    PositionMarker(Disk disk, Path directory) throws IOException {
+        this.disk = disk;
+        this.directory = directory;
+        position = disk.listNames(directory).stream()
+                .filter(FILE_NAME.asMatchPredicate())
+                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name, PREFIX.length(), name.length()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns 0 if there is no marker, as in a directory of release 0.2.0. */
+    long getPosition() {
+        return position;
+    }
+
+    /** Durably raises the marker. The log must be durable through {@code newPosition}. */
+    void advanceTo(long newPosition) throws IOException {
+        if (newPosition <= position) {
+            return;
+        }
+        if (disk.exists(getPath(position))) {
+            disk.rename(getPath(position), getPath(newPosition));
+        } else {
+            disk.openForWrite(getPath(newPosition)).close();
+        }
+        disk.syncDirectory(directory);
+        position = newPosition;
+    }
+
+    private Path getPath(long markedPosition) {
+        return directory.resolve(PREFIX + HexFormat.of().toHexDigits(markedPosition));
+    }
+}

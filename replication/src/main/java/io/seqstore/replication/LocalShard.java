@@ -1,4 +1,5 @@
 package io.seqstore.replication;
+import io.seqstore.replication.replica.MergeRole;
 
 import static java.util.Objects.requireNonNull;
 
@@ -254,7 +255,10 @@ final class LocalShard implements CopyExecutor {
         boolean newSession = message.term() > term
                 || (message.term() == term
                         && message.sessionId() > failed.copy().getSessionId());
-        if (failed.corrupt() && newSession && payload instanceof ToReplica.Reconcile request && !request.candidate()) {
+        if (!failed.corrupt() && payload instanceof ToReplica.TailRequest request) {
+// The tail is in memory.
+MergeRole.answerRequest(failed.copy().getContext(), senderNode, request);
+} else if (failed.corrupt() && newSession && payload instanceof ToReplica.Reconcile request && !request.candidate()) {
             discardFiles("the copy is corrupt");
         } else {
             host.getPorts()
@@ -363,7 +367,9 @@ final class LocalShard implements CopyExecutor {
         }
         if (state instanceof Open open) {
             reporter.reportOpenCopy(current, open.copy());
-        } else {
+        } else if (state instanceof Failed failed && recoverable) {
+reporter.reportFailedCopy(current, failed.copy());
+} else {
             CopyStatus status = getStatus();
             reporter.reportUnusableCopy(current, recoverable, status == null ? 0 : status.term());
         }

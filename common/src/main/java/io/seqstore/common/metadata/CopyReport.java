@@ -25,7 +25,7 @@ public record CopyReport(
     /** Whether the files can be promoted. */
     public enum Condition {
         USABLE,
-        /** The files may be intact, but cannot be used until the node restarts. */
+        /** The files may be intact, but cannot be used until the node restarts. The content is empty if it is unknown. */
         FAILED,
         /** The files are missing or corrupt, were recreated since the copy's admission, or belong to another history. */
         LOST
@@ -34,6 +34,9 @@ public record CopyReport(
     public boolean usable() {
         return condition == Condition.USABLE;
     }
+
+/** Returns whether the copy has failed, but knows which operations its files can hold. */
+public boolean isFailedWithKnownContent() { return condition == Condition.FAILED && content.reconciledTerm() > 0; }
 
     public static CopyReport readFrom(WireReader reader) {
         return reader.readRecord(CopyReport::readFields);

@@ -107,12 +107,13 @@ final class PrimarySelector {
         if (!provenReports.isEmpty()) {
             return awaitsLiveNode(promotableCopies, pending, nowMillis) ? shard : promoteAmong(shard, provenReports);
         }
-        if (!haveAllReported(filterCopies(shard, copy -> metadata.isDiskTrusted(shard, copy)), pending)
-                || awaitsLiveNode(shard.assignedCopies(), pending, nowMillis)) {
+        List<AssignedCopy> trustedCopies = filterCopies(shard, copy -> metadata.isDiskTrusted(shard, copy));
+List<CopyReport> failedReports = streamReports(trustedCopies, pending).filter(CopyReport::isFailedWithKnownContent).toList();
+if (countConclusiveReports(trustedCopies, pending) + failedReports.size() < trustedCopies.size() || awaitsLiveNode(shard.assignedCopies(), pending, nowMillis)) {
             return shard.withHandoffNode(null);
         }
         List<CopyReport> reports = listUsableReports(promotableCopies, pending);
-        List<CopyReport> completeReports = findCompleteReports(reports);
+List<CopyReport> completeReports = findCompleteReports(reports).stream().filter(report -> failedReports.stream().allMatch(failed -> report.content().covers(failed.content()))).toList();
         if (completeReports.isEmpty()) {
             return requestMerge(shard, reports);
         }
@@ -131,7 +132,7 @@ final class PrimarySelector {
                 shard.inSyncCopies().isEmpty() && shard.eligibleCopies().isEmpty();
         List<CopyReport> candidateReports =
                 listUsableReports(filterCopies(shard, copy -> wasNew || isPromotable(shard, copy)), pending);
-        if (candidateReports.isEmpty() || !haveAllReported(shard.assignedCopies(), pending)) {
+        if (candidateReports.isEmpty() || countConclusiveReports(shard.assignedCopies(), pending) < shard.assignedCopies().size()) {
             return shard.withHandoffNode(null);
         }
         List<CopyReport> reports = listUsableReports(shard.assignedCopies(), pending).stream()
@@ -192,12 +193,14 @@ final class PrimarySelector {
                 .toList();
     }
 
-    /** A copy whose disk failed may be intact, so it counts only after its node has restarted. */
-    private boolean haveAllReported(List<AssignedCopy> copies, PendingShard pending) {
-        return copies.stream()
-                .map(copy -> pending.findReport(getNode(copy)))
-                .allMatch(report -> report != null && report.condition() != CopyReport.Condition.FAILED);
-    }
+    /** A copy whose disk failed may be intact, so its report does not count. */
+private long countConclusiveReports(List<AssignedCopy> copies, PendingShard pending) {
+return streamReports(copies, pending).filter(report -> report.condition() != CopyReport.Condition.FAILED).count();
+}
+
+private Stream<CopyReport> streamReports(List<AssignedCopy> copies, PendingShard pending) {
+return copies.stream().map(copy -> pending.findReport(getNode(copy))).filter(Objects::nonNull);
+}
 
     /** Returns whether to wait, for a bounded time, so that more copies start in sync and the primaries are balanced. */
     private boolean awaitsLiveNode(List<AssignedCopy> copies, PendingShard pending, long nowMillis) {
@@ -206,10 +209,7 @@ final class PrimarySelector {
     }
 
     private List<CopyReport> listUsableReports(List<AssignedCopy> copies, PendingShard pending) {
-        return copies.stream()
-                .map(copy -> pending.findReport(getNode(copy)))
-                .filter(Objects::nonNull)
-                .filter(CopyReport::usable)
+        return streamReports(copies, pending).filter(CopyReport::usable)
                 .toList();
     }
 

@@ -1,4 +1,7 @@
 package io.seqstore.controller.state;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.seqstore.common.metadata.NodeMetadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,7 +67,40 @@ class PromotionTest {
         assertThat(getShard().primaryNode()).isEqualTo(replicaB);
     }
 
-    @Test
+    @ParameterizedTest
+@CsvSource({"100, 0, true", "99, 0, false", "100, -1, false", "100, 10, false"})
+void diskIsTrustedAgainAfterStartsOnEmptyDisksUnlessItIsAnImage(long logPosition, long incarnationOffset, boolean trusted) {
+long incarnation = cluster.getMetadata().getNode(replicaA).incarnation();
+cluster.applyCommand(new Command.RecordLogPosition(replicaA, incarnation, 100));
+cluster.setNodeState(NodeState.ABSENT, NODES);
+NODES.forEach(name -> cluster.restartNode(name, "empty", 0));
+cluster.restartNode(replicaA, "empty", 0);
+cluster.restartNode(replicaA, "other-empty", 0);
+
+restartOnFirstDisk(replicaA, incarnation + incarnationOffset, logPosition);
+NODES.forEach(name -> cluster.applyCommand(cluster.createReport(getShard(), name, true, name.equals(replicaA) ? 10 : -1)));
+
+assertThat(getShard().primaryNode()).isEqualTo(trusted ? replicaA : null);
+assertThat(getShard().historyId()).isOne();
+assertThat(getShard().findAssignedCopy(replicaA).mayHaveMissedWrites()).isEqualTo(!trusted);
+}
+
+@Test
+void returnedDiskIsNotTrustedForACopyThatWasAdmittedOnAnother() {
+long incarnation = cluster.getMetadata().getNode(replicaA).incarnation();
+cluster.executeTransaction(new MetadataChange.CreateIndex("scratch", Map.of("number_of_shards", "3", "number_of_replicas", "0"), "{}"));
+cluster.settleShards();
+ShardId shardId = getShard().shardId();
+cluster.restartNode(replicaA, "empty", 0);
+assertThat(cluster.applyNodeResponses(shard -> shard.shardId().equals(shardId))).isTrue();
+
+restartOnFirstDisk(replicaA, incarnation, 0);
+
+assertThat(cluster.getMetadata().getShards()).filteredOn(shard -> shard.findCandidate(replicaA) != null).hasSize(2).allSatisfy(shard ->
+assertThat(cluster.getMetadata().isDiskTrusted(shard, shard.findAssignedCopy(replicaA))).isEqualTo(!shard.shardId().equals(shardId)));
+}
+
+@Test
     void delayedReportDoesNotReplaceALaterOne() {
         cluster.setNodeState(NodeState.ABSENT, NODES);
         restartAndReport(replicaA, 30);
@@ -211,4 +247,9 @@ class PromotionTest {
                 null,
                 null)));
     }
+
+private void restartOnFirstDisk(String name, long diskIncarnation, long logPosition) {
+NodeMetadata node = cluster.getMetadata().getNode(name);
+cluster.applyCommand(new Command.RegisterNode(node.descriptor(), node.incarnation(), -1, "disk", diskIncarnation, logPosition));
+}
 }

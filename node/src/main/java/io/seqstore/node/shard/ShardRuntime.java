@@ -60,6 +60,7 @@ public final class ShardRuntime implements Closeable {
     private final PressureMonitor pressure;
     private final ShardLoops loops;
     private final LocalCopies copies;
+private final KeepAliveMonitor keepAlives;
 
     /** Its queue is bounded by the copies, each of which has few file operations pending. */
     private final ScheduledExecutorService fileExecutor;
@@ -75,7 +76,8 @@ public final class ShardRuntime implements Closeable {
         loops = new ShardLoops(peers, pressure);
         monitorCpuStarvation(loops.getLoops().getFirst(), pressure);
         copies = new LocalCopies(peers.getLocalNodeName(), loops);
-        loops.getLoops().getFirst().addPoller(new KeepAliveMonitor(peers, copies, loops)::exchangeKeepAlivesIfDue);
+        keepAlives = new KeepAliveMonitor(peers, copies, loops);
+loops.getLoops().getFirst().addPoller(keepAlives::exchangeKeepAlivesIfDue);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
         positionRecord = new LogPositionRecord(
                 settings.get(ControllerSettings.PATH_RUNTIME),
@@ -155,6 +157,7 @@ public final class ShardRuntime implements Closeable {
             ShardHost host = new ShardHost(config, ports);
             loop.execute(() -> loop.setHost(host));
             loop.addPoller(() -> host.setPeerConditions(conditionMonitor.updateConditions(host.drainLaggingNodes())));
+loop.addPoller(() -> host.setIsolated(keepAlives.isIsolated()));
         }
         LocalChangeFilter filter = new LocalChangeFilter(peers.getLocalNodeName());
         controller.addListener((metadata, delta) -> {

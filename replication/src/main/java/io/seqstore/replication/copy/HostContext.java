@@ -28,7 +28,8 @@ public final class HostContext {
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private PeerConditions peerConditions = PeerConditions.NORMAL;
     private long linkResignationMillis = -LINK_RESIGNATION_INTERVAL_MILLIS;
-    private long lastClockMillis;
+    private boolean isolated;
+private long lastClockMillis;
     private long nowMillis;
     private long lastId;
     private int totalCatchUpWeight = 1;
@@ -63,7 +64,12 @@ public final class HostContext {
         slowDiskDetector.setOverloaded(conditions.overloaded());
     }
 
-    public void addLaggingNode(String nodeName) {
+    /** Returns whether most of the nodes that send keep-alives to this node are silent, although they are live. */
+public boolean isIsolated() { return isolated; }
+
+public void setIsolated(boolean newIsolated) { isolated = newIsolated; }
+
+public void addLaggingNode(String nodeName) {
         laggingNodes.add(nodeName);
     }
 

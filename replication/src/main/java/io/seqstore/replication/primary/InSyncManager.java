@@ -30,6 +30,7 @@ final class InSyncManager {
     private final CopyContext copy;
     private final CopyLog log;
     private final ReplicationGroup group;
+private final TermConfirmation confirmation;
     private final ProgressMonitor ownDiskProgress = new ProgressMonitor();
     private long inSyncVersion = -1;
     private boolean requestPending;
@@ -37,10 +38,11 @@ final class InSyncManager {
     private long handoffStartMillis = NO_HANDOFF;
     private long nextResignationMillis;
 
-    InSyncManager(CopyContext copy, ReplicationGroup group) {
+    InSyncManager(CopyContext copy, ReplicationGroup group, TermConfirmation confirmation) {
         this.copy = copy;
         this.log = copy.getLog();
         this.group = group;
+this.confirmation = confirmation;
     }
 
     void applyMetadata() {
@@ -69,7 +71,7 @@ final class InSyncManager {
     }
 
     boolean isIdle() {
-        return handoffStartMillis == NO_HANDOFF && !ownDiskProgress.isBehind();
+        return handoffStartMillis == NO_HANDOFF && !ownDiskProgress.isBehind() && group.getPeers().stream().noneMatch(peer -> peer.membership == Peer.Membership.ADMITTING);
     }
 
     /** Compares the primary's disk with that of its fastest replica; it must also finish the promotion's voids. */
@@ -102,7 +104,7 @@ final class InSyncManager {
         }
         PeerHealth health = session.getHealth();
         boolean unresponsive = health.isDisconnected()
-                || (peer.isRequired() ? health.isOverdue() : health.getStallMillis() >= Timeouts.STALL_MILLIS)
+                || (peer.isRequired() && health.isOverdue())
                 || health.getSilenceMillis(copy.getNowMillis()) > Timeouts.SESSION_MILLIS;
         boolean stillSlow = copy.permitsWrites()
                 && (peer.removedAsSlow
@@ -115,6 +117,7 @@ final class InSyncManager {
             health.resetCheckpointProgress(copy.getNowMillis());
             peer.membership = Peer.Membership.ADMITTING;
             peer.admissionSeqNo = log.getMaxSeqNo();
+peer.admissionRound = confirmation.getNextRound();
             FaultPoints.hit("catch_up.admission_started");
         }
     }
@@ -123,7 +126,8 @@ final class InSyncManager {
         Map<Peer, RemovalPolicy.Cause> removals = selectRemovals();
         List<InSyncCopy> admissions = new ArrayList<>();
         for (Peer peer : group.getPeers()) {
-            if (peer.membership == Peer.Membership.ADMITTING && peer.hasReached(peer.admissionSeqNo)) {
+            // A request cannot be withdrawn, so without a quorum the copy would stay required even after it failed.
+if (peer.membership == Peer.Membership.ADMITTING && peer.hasReached(peer.admissionSeqNo) && confirmation.pollController(peer.admissionRound)) {
                 peer.membership = Peer.Membership.ADMISSION_REQUESTED;
                 admissions.add(peer.identity);
             }
@@ -245,7 +249,10 @@ final class InSyncManager {
                 .ifPresent(successor -> resignTo(successor.identity.nodeName(), leaveSet, reason));
     }
 
-    /** Returns whether every in-sync replica is silent, and removing them all would leave too few copies. */
+    /**
+ * Returns whether every in-sync replica is silent, and a successor may do better. A single replica that has never answered in
+ * this term has usually resigned for the same reason, and would only resign again.
+ */
     private boolean isCutOff() {
         int silentCount = 0;
         for (Peer peer : group.getPeers()) {
@@ -259,17 +266,21 @@ final class InSyncManager {
                 silentCount++;
             }
         }
-        return silentCount > 1 || (silentCount == 1 && copy.getMinInSyncCopies() > 1);
-    }
+        return silentCount > 1 || (silentCount == 1 && (copy.getHost().isIsolated() || (copy.getMinInSyncCopies() > 1 && hasAnyReplicaReported())));
+}
+
+private boolean hasAnyReplicaReported() {
+return group.getPeers().stream().anyMatch(peer -> peer.isInSync() && peer.session != null && peer.session.hasReported());
+}
 
     /**
      * This copy stays a candidate, because the successor may be dead. With {@code leaveSet}, for a fault that the metadata does
-     * not show, it becomes eligible if enough copies remain, so the successor need not wait for it.
+     * not show, it becomes eligible if enough copies remain, so the successor need not wait for it. It also does if it has reached no replica in its term, so that copies without links to each other stop resigning.
      */
     private void resignTo(String successorNode, boolean leaveSet, String reason) {
         List<InSyncCopy> members = new ArrayList<>(copy.getShard().inSyncCopies());
         List<InSyncCopy> eligibleCopies = new ArrayList<>(copy.getShard().eligibleCopies());
-        if (leaveSet && countAdmissibleReplicas() >= copy.getMinInSyncCopies()) {
+        if (leaveSet && (countAdmissibleReplicas() >= copy.getMinInSyncCopies() || !hasAnyReplicaReported())) {
             InSyncCopy ownCopy = requireNonNull(copy.getShard().findPrimary());
             members.remove(ownCopy);
             eligibleCopies.add(ownCopy);

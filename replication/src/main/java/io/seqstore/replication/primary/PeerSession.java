@@ -253,7 +253,9 @@ final class PeerSession implements HistoryStream.Target {
         if (health.isLagging() || (!reported && health.getSilenceMillis(nowMillis) > Timeouts.STALL_MILLIS)) {
             host.addLaggingNode(peer.identity.nodeName());
         }
-        if (isConfirmingTerm() && confirmationTimer.tryFire(nowMillis)) {
+        // Probes queue behind the catch-up, so on a slow link only this answer shows that the session is alive.
+boolean silent = catchUpInTransit && health.getSilenceMillis(nowMillis) > Timeouts.SESSION_MILLIS / 2;
+if ((isConfirmingTerm() || silent) && confirmationTimer.tryFire(nowMillis)) {
             sendMessage(new ToReplica.ConfirmTerm(sentRound));
         }
         if (stream == null || isSettled()) {

@@ -68,8 +68,8 @@ public final class PrimaryRole implements Role {
         log.recordReconciliation(promotionSeqNo);
         copy.getRecovery().finishRecovery();
         group = new ReplicationGroup(copy, promotionSeqNo);
-        inSyncManager = new InSyncManager(copy, group);
         confirmation = new TermConfirmation(copy, group);
+inSyncManager = new InSyncManager(copy, group, confirmation);
         writes = new WritePipeline(copy, group, confirmation);
         inSyncManager.applyMetadata();
     }

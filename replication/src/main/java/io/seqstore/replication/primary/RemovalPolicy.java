@@ -17,7 +17,7 @@ final class RemovalPolicy {
     /**
      * Why a copy should leave the in-sync set.
      *
-     * @param permanent the copy cannot answer again in this session, so it is removed even below the minimum, which lets
+     * @param permanent the copy is not expected to answer again in this session, so it is removed even below the minimum, which lets
      *     reads continue
      */
     record Cause(String description, boolean permanent) {}
@@ -33,7 +33,10 @@ final class RemovalPolicy {
             return new Cause(health.getFailure(), true);
         } else if (assigned.failed()) {
             return new Cause("the copy reported itself unusable", true);
-        } else if (!node.isReachable()) {
+        } else if (health.getStallMillis() >= Timeouts.WRITE_MILLIS) {
+// Writes time out with this copy, and only its removal lets health and allocation see that.
+return new Cause("no progress for stallMillis=" + health.getStallMillis(), true);
+} else if (!node.isReachable()) {
             // The controller's verdict alone can come from load, or from a partition that does not affect this shard.
             return new Cause(
                     "the node is absent",

@@ -48,12 +48,16 @@ final class TermConfirmation {
                 }
             }
         }
-        if (copy.hasEligibleCopies() && controllerConfirmedRound < round) {
-            completed = false;
-            askControllerIfDue();
-        }
-        return completed;
-    }
+        return (!copy.hasEligibleCopies() || pollController(round)) && completed;
+}
+
+/** Returns whether a quorum of controllers has confirmed the term in {@code round} or a later one, and asks if not. */
+boolean pollController(long round) {
+if (controllerConfirmedRound < round) {
+askControllerIfDue();
+}
+return controllerConfirmedRound >= round;
+}
 
     private void askControllerIfDue() {
         if (controllerConfirmedRound == controllerSentRound) {

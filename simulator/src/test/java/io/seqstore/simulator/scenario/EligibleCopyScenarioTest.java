@@ -154,6 +154,23 @@ class EligibleCopyScenarioTest extends Scenario {
     }
 
     @Test
+void searchOnARestartedLastCopyKeepsTheOtherEligible() {
+long seqNo = indexDocument("a").getSeqNo(0);
+scheduler.runFor(1_000);
+List.of(replicaA, replicaB).forEach(this::stopAndAwaitRemoval);
+primary.killProcess();
+primary.startProcess();
+cluster.runUntil("the copy is promoted", () -> getShard().primaryTerm() > 1);
+
+assertThat(awaitResult(cluster.getClient().sendBarrier(primary, shardId))).isEqualTo(seqNo);
+assertThat(getEligibleNodes()).containsExactly(replicaB.getName());
+
+primary.eraseDisk();
+cluster.getNodes().forEach(SimulatedNode::startProcess);
+assertSeqNoOnAllCopies("a", seqNo);
+}
+
+@Test
     void checkpointAdvancesOnlyOnceTheEndOfEligibilityIsCommitted() {
         restartPrimaryAlone();
         long checkpoint = getStatus(primary).globalCheckpoint();

@@ -1,4 +1,8 @@
 package io.seqstore.simulator.scenario;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.replication.message.ToReplica;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,16 +107,41 @@ class EvidenceScenarioTest extends Scenario {
         scheduler.runFor(1_000);
         replicaB.getProcess().expectFailures();
         replicaB.getProcess().runOnHost(host -> host.onLogFailure(new IOException("injected failure")));
-        primary.eraseDisk();
-        cluster.getNodes().forEach(SimulatedNode::startProcess);
-        assertNoPromotion();
+network.blockLink(replicaB.getName(), replicaA.getName()); // The image cannot fetch what it lacks.
+primary.eraseDisk();
+cluster.getNodes().forEach(SimulatedNode::startProcess);
+assertNoPromotion();
+network.unblockAllLinks();
 
         replicaB.killProcess();
         replicaB.startProcess();
         assertSeqNoOnAllCopies("a", seqNo);
     }
 
-    @Test
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void rebootedCopiesDoNotWaitForTheRepairOfAFailedDisk(boolean hasExtraOperation) {
+long seqNo = indexDocument("a").getSeqNo(0);
+scheduler.runFor(1_000);
+if (hasExtraOperation) {
+network.holdMessages(envelope -> envelope.message().term() == 1 && envelope.message().payload() instanceof ToReplica.Replicate);
+startWrite(WriteAction.INDEX, "unacknowledged");
+}
+cluster.getNodes().forEach(SimulatedNode::cutPower);
+primary.startProcess();
+scheduler.runFor(1_000);
+primary.getProcess().expectFailures();
+primary.getProcess().runOnHost(host -> host.onLogFailure(new IOException("No space left on device")));
+
+cluster.getNodes().forEach(SimulatedNode::startProcess);
+scheduler.runFor(5_000);
+
+assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isTrue();
+indexDocument("b");
+assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
+}
+
+@Test
     void recentImageWaitsForAnEligibleCopy() {
         primary.setWithholdingLogPositions(true);
         Runnable restoreImage = primary.captureDiskImage();

@@ -1,7 +1,7 @@
 package io.seqstore.simulator.scenario;
+import io.seqstore.simulator.cluster.SimulatedNode;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.replication.message.ToReplica;
@@ -24,8 +24,8 @@ class LastingFaultScenarioTest extends Scenario {
             }
             return envelope.message().isRecoveryTraffic();
         });
-        scheduler.runFor(6_000);
-        assertThrows(AssertionError.class, () -> assertThat(sessionIds).hasSize(1), "known bug core-4 no longer shows");
+        scheduler.runFor(30_000);
+        assertThat(sessionIds).hasSize(1);
 
         network.stopHolding();
         network.deliverHeldMessages();
@@ -47,10 +47,7 @@ class LastingFaultScenarioTest extends Scenario {
         Reply<?> reply = startWrite(WriteAction.INDEX, "b");
         scheduler.runFor(30_000);
         assertThat(reply.isDone()).isTrue();
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(reply.getFailure()).isNull(),
-                "known bug leads-8 no longer shows");
+        assertThat(reply.getFailure()).isNull();
     }
 
     @Test
@@ -61,9 +58,41 @@ class LastingFaultScenarioTest extends Scenario {
         startWrite(WriteAction.INDEX, "a");
         scheduler.runFor(30_000);
 
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(getShard().permitsWrites(2)).isFalse(),
-                "known bug history-4 no longer shows");
-    }
+        assertThat(getShard().permitsWrites(2)).isFalse();
+assertThat(getShard().primaryTerm()).isEqualTo(2);
+assertThat(getShard().findEligibleCopy(primary.getName())).isNotNull();
+assertThat(readSeqNo(replicaB, "absent")).isEqualTo(-1);
+
+network.unblockAllLinks();
+indexAfterRecovery();
+}
+
+@Test
+void blockedDiskOfOneOfTheLastTwoCopiesBecomesVisibleInTheMetadata() {
+stopAndAwaitRemoval(replicaA);
+replicaB.setSyncMillis(60_000);
+startWrite(WriteAction.INDEX, "a");
+scheduler.runFor(30_000);
+
+assertThat(getShard().permitsWrites(2)).isFalse();
+}
+
+@Test
+void primariesThatReachNoOtherCopyStopResigning() {
+for (SimulatedNode node : cluster.getNodes()) {
+cluster.getNodes().forEach(peer -> network.blockLink(node.getName(), peer.getName()));
+node.getProcess().runOnHost(host -> host.setIsolated(true));
+}
+startWrite(WriteAction.INDEX, "a");
+scheduler.runFor(30_000);
+
+assertThat(getShard().permitsWrites(2)).isFalse();
+assertThat(getShard().primaryTerm()).isLessThanOrEqualTo(4);
+}
+
+private void indexAfterRecovery() {
+replicaA.startProcess();
+cluster.runUntilConverged();
+assertSeqNoOnAllCopies("b", indexDocument("b").getSeqNo(0));
+}
 }

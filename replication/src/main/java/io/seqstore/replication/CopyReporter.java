@@ -32,11 +32,15 @@ final class CopyReporter {
                 shard, recoverable ? CopyReport.Condition.FAILED : CopyReport.Condition.LOST, term, CopyContent.EMPTY);
     }
 
-/** Reports a copy whose disk failed with what it holds in memory, which includes everything that it acknowledged. */
-void reportFailedCopy(ShardMetadata shard, OpenCopy copy) {
-CopyLog log = copy.getContext().getLog();
-submitIfChanged(shard, CopyReport.Condition.FAILED, log.getTerm(), copy.isPromotable(shard) && !copy.isInstalling() ? log.getContent() : CopyContent.EMPTY);
-}
+    /** Reports a copy whose disk failed with what it holds in memory, which includes everything that it acknowledged. */
+    void reportFailedCopy(ShardMetadata shard, OpenCopy copy) {
+        CopyLog log = copy.getContext().getLog();
+        submitIfChanged(
+                shard,
+                CopyReport.Condition.FAILED,
+                log.getTerm(),
+                copy.isPromotable(shard) && !copy.isInstalling() ? log.getContent() : CopyContent.EMPTY);
+    }
 
     private void submitIfChanged(ShardMetadata shard, CopyReport.Condition condition, long term, CopyContent content) {
         if (lastReport == null

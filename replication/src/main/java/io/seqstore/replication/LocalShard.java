@@ -1,5 +1,4 @@
 package io.seqstore.replication;
-import io.seqstore.replication.replica.MergeRole;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.replication.port.HostConfig;
+import io.seqstore.replication.replica.MergeRole;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -256,9 +256,12 @@ final class LocalShard implements CopyExecutor {
                 || (message.term() == term
                         && message.sessionId() > failed.copy().getSessionId());
         if (!failed.corrupt() && payload instanceof ToReplica.TailRequest request) {
-// The tail is in memory.
-MergeRole.answerRequest(failed.copy().getContext(), senderNode, request);
-} else if (failed.corrupt() && newSession && payload instanceof ToReplica.Reconcile request && !request.candidate()) {
+            // The tail is in memory.
+            MergeRole.answerRequest(failed.copy().getContext(), senderNode, request);
+        } else if (failed.corrupt()
+                && newSession
+                && payload instanceof ToReplica.Reconcile request
+                && !request.candidate()) {
             discardFiles("the copy is corrupt");
         } else {
             host.getPorts()
@@ -356,7 +359,9 @@ MergeRole.answerRequest(failed.copy().getContext(), senderNode, request);
 
         boolean awaitingRemoval = current.findCandidate(config.nodeName()) != null
                 && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
-        boolean recoverable = state instanceof Failed failed ? !failed.corrupt() : host.getPorts().storage().isUnreadable(shardId);
+        boolean recoverable = state instanceof Failed failed
+                ? !failed.corrupt()
+                : host.getPorts().storage().isUnreadable(shardId);
         // The controller replaces an unusable copy of a new shard, which would not help against a failed disk.
         boolean awaitingRestart = current.primaryTerm() == 0 && recoverable;
         if (awaitingRestart
@@ -368,8 +373,8 @@ MergeRole.answerRequest(failed.copy().getContext(), senderNode, request);
         if (state instanceof Open open) {
             reporter.reportOpenCopy(current, open.copy());
         } else if (state instanceof Failed failed && recoverable) {
-reporter.reportFailedCopy(current, failed.copy());
-} else {
+            reporter.reportFailedCopy(current, failed.copy());
+        } else {
             CopyStatus status = getStatus();
             reporter.reportUnusableCopy(current, recoverable, status == null ? 0 : status.term());
         }

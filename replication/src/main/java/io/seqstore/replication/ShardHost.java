@@ -132,8 +132,10 @@ public final class ShardHost {
         context.setPeerConditions(conditions);
     }
 
-/** See {@link HostContext#isIsolated}. */
-public void setIsolated(boolean isolated) { context.setIsolated(isolated); }
+    /** See {@link HostContext#isIsolated}. */
+    public void setIsolated(boolean isolated) {
+        context.setIsolated(isolated);
+    }
 
     /** Returns the nodes with a copy that lagged or did not answer since the last call. The driver measures their links. */
     public Set<String> drainLaggingNodes() {

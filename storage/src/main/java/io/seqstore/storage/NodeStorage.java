@@ -79,9 +79,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
     }
 
     @Override
-public boolean isUnreadable(ShardId shardId) { return context.unreadableShards.contains(shardId); }
+    public boolean isUnreadable(ShardId shardId) {
+        return context.unreadableShards.contains(shardId);
+    }
 
-/** Returns the shards that have files but no open copy. */
+    /** Returns the shards that have files but no open copy. */
     List<ShardId> listCorruptCopies() throws IOException {
         return directories.listShards().stream()
                 .filter(shardId -> !copies.containsKey(shardId))
@@ -119,7 +121,7 @@ public boolean isUnreadable(ShardId shardId) { return context.unreadableShards.c
         copies.remove(shardId);
         context.wal.removeShard(shardId);
         context.unrecoveredRanges.remove(shardId);
-context.unreadableShards.remove(shardId);
+        context.unreadableShards.remove(shardId);
     }
 
     @Override
@@ -175,7 +177,9 @@ context.unreadableShards.remove(shardId);
 
     /** Returns whether the log or an intact copy is unusable until the storage is opened again. */
     public boolean hasIoFailure() {
-        return context.threadFailed.get() || !context.unreadableShards.isEmpty() || copies.values().stream().anyMatch(copy -> copy.guard.hasIoFailure());
+        return context.threadFailed.get()
+                || !context.unreadableShards.isEmpty()
+                || copies.values().stream().anyMatch(copy -> copy.guard.hasIoFailure());
     }
 
     /** Returns whether the disk syncs a new file, and has the free space to replay the log and then fill it again. */

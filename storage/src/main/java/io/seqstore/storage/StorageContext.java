@@ -1,13 +1,13 @@
 package io.seqstore.storage;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Set;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.history.OperationCache;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,9 +30,9 @@ final class StorageContext {
     final Map<ShardId, RecordRange> unrecoveredRanges = new ConcurrentSkipListMap<>();
 
     /** The copies that an I/O error kept recovery from opening. */
-final Set<ShardId> unreadableShards = new ConcurrentSkipListSet<>();
+    final Set<ShardId> unreadableShards = new ConcurrentSkipListSet<>();
 
-volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
+    volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
 
     /** The earliest wall clock of the cluster. It can block. */
     volatile LongSupplier earliestClock = () -> Long.MAX_VALUE;

@@ -1,7 +1,4 @@
 package io.seqstore.storage;
-import io.seqstore.storage.io.UnsupportedFormatException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +7,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
+import io.seqstore.storage.io.UnsupportedFormatException;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WalRecord;
 import io.seqstore.storage.wal.WalVisitor;
@@ -21,10 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens the copies of a node from their manifests and applies the log records that follow them. */
 final class StorageRecovery implements WalVisitor {
-private static final Logger LOGGER = LoggerFactory.getLogger(StorageRecovery.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageRecovery.class);
 
     private final Map<ShardId, StoredCopy> copies = new TreeMap<>();
     private final Map<ShardId, Long> manifestPositions = new TreeMap<>();
@@ -63,8 +63,8 @@ private static final Logger LOGGER = LoggerFactory.getLogger(StorageRecovery.cla
         StorageRecovery recovery = new StorageRecovery(context, directories);
         for (ShardId shardId : recovery.shardIds) {
             recovery.openCopy(shardId);
-}
-context.wal.recover(
+        }
+        context.wal.recover(
                 recovery, recovery.manifestPositions.values().stream().reduce(0L, Math::max));
         recovery.copies.values().forEach(StoredCopy::retainStagedFiles);
         for (ShardId shardId : directories.listShards()) {
@@ -77,26 +77,28 @@ context.wal.recover(
         return recovery.copies;
     }
 
-private void openCopy(ShardId shardId) throws IOException {
-CopyDirectory directory = directories.resolveDirectory(shardId);
-long position = context.wal.getFlushedPosition(shardId);
-try {
-Manifest manifest = directories.recoverDirectory(directory, position);
-if (manifest == null) { return; }
-if (directories.getUsableBytes() < 2 * context.config.walBytes()) {
-directories.truncateLastSegment(directory, manifest.files());
-}
-copies.put(shardId, new StoredCopy(shardId, directory, context, manifest));
-position = manifest.walPosition();
-} catch (UnsupportedFormatException e) {
-throw e;
-} catch (IOException e) {
-LOGGER.error("cannot open {}; its files stay, and the next start tries again", directory.path(), e);
-context.unreadableShards.add(shardId);
-}
-manifestPositions.put(shardId, position);
-context.wal.recordFlush(shardId, position);
-}
+    private void openCopy(ShardId shardId) throws IOException {
+        CopyDirectory directory = directories.resolveDirectory(shardId);
+        long position = context.wal.getFlushedPosition(shardId);
+        try {
+            Manifest manifest = directories.recoverDirectory(directory, position);
+            if (manifest == null) {
+                return;
+            }
+            if (directories.getUsableBytes() < 2 * context.config.walBytes()) {
+                directories.truncateLastSegment(directory, manifest.files());
+            }
+            copies.put(shardId, new StoredCopy(shardId, directory, context, manifest));
+            position = manifest.walPosition();
+        } catch (UnsupportedFormatException e) {
+            throw e;
+        } catch (IOException e) {
+            LOGGER.error("cannot open {}; its files stay, and the next start tries again", directory.path(), e);
+            context.unreadableShards.add(shardId);
+        }
+        manifestPositions.put(shardId, position);
+        context.wal.recordFlush(shardId, position);
+    }
 
     @Override
     public void onRecord(WalRecord record, long endPosition) throws IOException {
@@ -118,11 +120,12 @@ context.wal.recordFlush(shardId, position);
     @Override
     public void onCorruption(@Nullable ShardId shardId, long endPosition, String reason) throws IOException {
         for (ShardId affectedShardId : shardId == null ? shardIds : List.of(shardId)) {
-if (context.unreadableShards.contains(affectedShardId) && endPosition > requireNonNull(manifestPositions.get(affectedShardId))) {
-// The next start may no longer see the damage.
-CopyDirectories.markCorrupt(directories.resolveDirectory(affectedShardId), reason);
-context.unreadableShards.remove(affectedShardId);
-}
+            if (context.unreadableShards.contains(affectedShardId)
+                    && endPosition > requireNonNull(manifestPositions.get(affectedShardId))) {
+                // The next start may no longer see the damage.
+                CopyDirectories.markCorrupt(directories.resolveDirectory(affectedShardId), reason);
+                context.unreadableShards.remove(affectedShardId);
+            }
             applyIfUnflushed(affectedShardId, endPosition, copy -> {
                 throw new CorruptDataException(reason);
             });
@@ -163,8 +166,8 @@ context.unreadableShards.remove(affectedShardId);
             copy.guard.runMutation(() -> action.applyTo(copy));
         } catch (StoreException e) {
             if (copy.guard.hasIoFailure()) {
-context.unreadableShards.add(shardId);
-} else if (!copy.guard.isMarkedCorrupt()) {
+                context.unreadableShards.add(shardId);
+            } else if (!copy.guard.isMarkedCorrupt()) {
                 throw new IOException("cannot recover " + copy.getDirectory() + ": " + e.getReason(), e);
             }
             copies.remove(shardId);

@@ -198,17 +198,17 @@ class CopySalvageTest {
     }
 
     @Test
-void missingNewestLogFileIsReported() throws IOException {
-test.storage.context.wal.sealFile();
-test.writeStableBatches(1);
-test.disk.deleteRecursively(Collections.max(test.findFiles(".wal")));
-test.disk.syncDirectory(TestStorage.ROOT.resolve(NodeStorage.WAL_DIRECTORY));
+    void missingNewestLogFileIsReported() throws IOException {
+        test.storage.context.wal.sealFile();
+        test.writeStableBatches(1);
+        test.disk.deleteRecursively(Collections.max(test.findFiles(".wal")));
+        test.disk.syncDirectory(TestStorage.ROOT.resolve(NodeStorage.WAL_DIRECTORY));
 
-salvageOperations();
-assertThat(damageReports).singleElement().asString().contains("the write-ahead log ends at");
-}
+        salvageOperations();
+        assertThat(damageReports).singleElement().asString().contains("the write-ahead log ends at");
+    }
 
-private void writeToOtherCopyAndRestart() throws IOException {
+    private void writeToOtherCopyAndRestart() throws IOException {
         for (int restart = 0; restart < 3; restart++) {
             StoredCopy otherCopy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
             new CopyModel().writeStableBatches(test.storage, otherCopy, 50, test.random);

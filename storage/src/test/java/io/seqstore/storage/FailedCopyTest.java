@@ -1,25 +1,25 @@
 package io.seqstore.storage;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
-import io.seqstore.storage.io.Disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
+import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailedCopyTest {
     private static final int SECTOR_BYTES = 64;
@@ -105,63 +105,70 @@ class FailedCopyTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void lossOfNewestLogFileMarksCopyAsCorrupt(boolean truncated) throws IOException {
-TestStorage test = new TestStorage(1);
-test.writeStableBatches(3);
-test.storage.context.wal.sealFile();
-test.writeStableBatches(1);
-Path newestPath = test.findFiles(".wal").getLast();
-if (truncated) { test.disk.openForWrite(newestPath).truncate(0); } else { test.disk.deleteRecursively(newestPath); }
+    @ValueSource(booleans = {false, true})
+    void lossOfNewestLogFileMarksCopyAsCorrupt(boolean truncated) throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(3);
+        test.storage.context.wal.sealFile();
+        test.writeStableBatches(1);
+        Path newestPath = test.findFiles(".wal").getLast();
+        if (truncated) {
+            test.disk.openForWrite(newestPath).truncate(0);
+        } else {
+            test.disk.deleteRecursively(newestPath);
+        }
 
-test.restartProcess();
-assertThat(test.storage.listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
-}
+        test.restartProcess();
+        assertThat(test.storage.listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+    }
 
-@Test
-void detectsLossOfLogFileWhoseOnlyFrameWasRecovered() throws IOException {
-TestStorage test = new TestStorage(1);
-test.storage.context.wal.sealFile();
-test.copy.appendBatch(test.model.generateBatch(test.random));
-test.disk.setFaultHook((operation, path) -> {
-if (operation.equals("rename") || operation.equals("sync")) { throw new IOException("injected"); }
-});
-assertThatThrownBy(test.storage::commitLog).hasMessageContaining("injected");
-test.disk.setFaultHook((operation, path) -> {});
-test.restartProcess();
-test.model.verifyTail(test.copy);
+    @Test
+    void detectsLossOfLogFileWhoseOnlyFrameWasRecovered() throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.storage.context.wal.sealFile();
+        test.copy.appendBatch(test.model.generateBatch(test.random));
+        test.disk.setFaultHook((operation, path) -> {
+            if (operation.equals("rename") || operation.equals("sync")) {
+                throw new IOException("injected");
+            }
+        });
+        assertThatThrownBy(test.storage::commitLog).hasMessageContaining("injected");
+        test.disk.setFaultHook((operation, path) -> {});
+        test.restartProcess();
+        test.model.verifyTail(test.copy);
 
-test.disk.deleteRecursively(test.findFiles(".wal").getLast());
-test.restartProcess();
-assertThat(test.storage.listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
-}
+        test.disk.deleteRecursively(test.findFiles(".wal").getLast());
+        test.restartProcess();
+        assertThat(test.storage.listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+    }
 
-@ParameterizedTest
-@CsvSource({"openForRead, manifest", "openForRead, .idx", "openForWrite, .idx", "openForRead, .ids"})
-void ioErrorDuringRecoveryFailsOnlyItsCopy(String methodName, String suffix) throws IOException {
-TestStorage test = createStorageWithUnreadableCopy(methodName, suffix);
-assertThat(test.storage.getRecoveredCopies()).containsOnlyKeys(TestStorage.SHARD_ID);
-assertThat(test.storage.isUnreadable(FAILED_SHARD_ID)).isTrue();
-assertThat(test.storage.hasIoFailure()).isTrue();
-test.writeStableBatches(50);
-test.storage.flushAll();
+    @ParameterizedTest
+    @CsvSource({"openForRead, manifest", "openForRead, .idx", "openForWrite, .idx", "openForRead, .ids"})
+    void ioErrorDuringRecoveryFailsOnlyItsCopy(String methodName, String suffix) throws IOException {
+        TestStorage test = createStorageWithUnreadableCopy(methodName, suffix);
+        assertThat(test.storage.getRecoveredCopies()).containsOnlyKeys(TestStorage.SHARD_ID);
+        assertThat(test.storage.isUnreadable(FAILED_SHARD_ID)).isTrue();
+        assertThat(test.storage.hasIoFailure()).isTrue();
+        test.writeStableBatches(50);
+        test.storage.flushAll();
 
-test.restartAfterPowerLoss();
-failedModel.verifyHistory(test.storage.getRecoveredCopies().get(FAILED_SHARD_ID));
-test.model.verifyHistory(test.copy);
-}
+        test.restartAfterPowerLoss();
+        failedModel.verifyHistory(test.storage.getRecoveredCopies().get(FAILED_SHARD_ID));
+        test.model.verifyHistory(test.copy);
+    }
 
-@Test
-void lossOfLogFileMarksUnreadableCopyAsCorrupt() throws IOException {
-TestStorage test = createStorageWithUnreadableCopy("openForRead", "manifest");
-test.disk.deleteRecursively(test.findFiles(".wal").getLast());
-TestStorage.openStorage(createFailingDisk(test.disk, "openForRead", "manifest")).flushAll();
+    @Test
+    void lossOfLogFileMarksUnreadableCopyAsCorrupt() throws IOException {
+        TestStorage test = createStorageWithUnreadableCopy("openForRead", "manifest");
+        test.disk.deleteRecursively(test.findFiles(".wal").getLast());
+        TestStorage.openStorage(createFailingDisk(test.disk, "openForRead", "manifest"))
+                .flushAll();
 
-test.restartProcess();
-assertThat(test.storage.listCorruptCopies()).contains(FAILED_SHARD_ID);
-}
+        test.restartProcess();
+        assertThat(test.storage.listCorruptCopies()).contains(FAILED_SHARD_ID);
+    }
 
-@Test
+    @Test
     void recoversOnAFullDisk() throws IOException {
         TestStorage test = new TestStorage(1);
         test.writeStableBatches(50);
@@ -237,28 +244,35 @@ assertThat(test.storage.listCorruptCopies()).contains(FAILED_SHARD_ID);
     }
 
     private TestStorage createStorageWithUnreadableCopy(String methodName, String suffix) throws IOException {
-TestStorage test = new TestStorage(1);
-StoredCopy failedCopy = test.storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());
-failedModel.writeStableBatches(test.storage, failedCopy, 1, test.random);
-failedCopy.flush();
-failedModel.writeStableBatches(test.storage, failedCopy, 20, test.random);
-test.storage = TestStorage.openStorage(createFailingDisk(test.disk, methodName, suffix));
-test.copy = test.storage.getRecoveredCopies().get(TestStorage.SHARD_ID);
-return test;
-}
+        TestStorage test = new TestStorage(1);
+        StoredCopy failedCopy = test.storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());
+        failedModel.writeStableBatches(test.storage, failedCopy, 1, test.random);
+        failedCopy.flush();
+        failedModel.writeStableBatches(test.storage, failedCopy, 20, test.random);
+        test.storage = TestStorage.openStorage(createFailingDisk(test.disk, methodName, suffix));
+        test.copy = test.storage.getRecoveredCopies().get(TestStorage.SHARD_ID);
+        return test;
+    }
 
-/** Returns a view of {@code disk} on which one method fails for the files of one copy that end with {@code suffix}. */
-private static Disk createFailingDisk(Disk disk, String methodName, String suffix) {
-return (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
-String path = arguments[0].toString();
-if (method.getName().equals(methodName) && path.contains(CopyDirectories.formatName(FAILED_SHARD_ID)) && path.endsWith(suffix)) {
-throw new IOException("Input/output error");
-}
-try { return method.invoke(disk, arguments); } catch (InvocationTargetException e) { throw e.getCause(); }
-});
-}
+    /** Returns a view of {@code disk} on which one method fails for the files of one copy that end with {@code suffix}. */
+    private static Disk createFailingDisk(Disk disk, String methodName, String suffix) {
+        return (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    String path = arguments[0].toString();
+                    if (method.getName().equals(methodName)
+                            && path.contains(CopyDirectories.formatName(FAILED_SHARD_ID))
+                            && path.endsWith(suffix)) {
+                        throw new IOException("Input/output error");
+                    }
+                    try {
+                        return method.invoke(disk, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
 
-private static long computeLogFileBytes(TestStorage test) throws IOException {
+    private static long computeLogFileBytes(TestStorage test) throws IOException {
         long totalBytes = 0;
         for (Path path : test.findFiles(".wal")) {
             totalBytes += test.disk.openForRead(path).getSize();

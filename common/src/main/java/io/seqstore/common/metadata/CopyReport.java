@@ -35,8 +35,10 @@ public record CopyReport(
         return condition == Condition.USABLE;
     }
 
-/** Returns whether the copy has failed, but knows which operations its files can hold. */
-public boolean isFailedWithKnownContent() { return condition == Condition.FAILED && content.reconciledTerm() > 0; }
+    /** Returns whether the copy has failed, but knows which operations its files can hold. */
+    public boolean isFailedWithKnownContent() {
+        return condition == Condition.FAILED && content.reconciledTerm() > 0;
+    }
 
     public static CopyReport readFrom(WireReader reader) {
         return reader.readRecord(CopyReport::readFields);

@@ -23,8 +23,8 @@ public final class ControllerStateBuilder {
 
     public void addRegistration(
             String nodeName, long processId, String diskId, long activeIncarnation, long logPosition) {
-        nodes.importRegistration(
-                new NodeRegistry.Registration(nodeName, processId, diskId, activeIncarnation, logPosition, false, List.of()));
+        nodes.importRegistration(new NodeRegistry.Registration(
+                nodeName, processId, diskId, activeIncarnation, logPosition, false, List.of()));
     }
 
     /** Has the shard evaluated by the first plan. */

@@ -1,6 +1,4 @@
 package io.seqstore.controller.state;
-import io.seqstore.common.metadata.InSyncCopy;
-import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,11 +6,13 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -24,22 +24,25 @@ final class NodeRegistry {
      *
      * @param activeIncarnation the last one that is known to have recorded itself on the disk, or 0
      * @param positionFinal the latest incarnation acknowledged nothing beyond {@code logPosition}
- * @param formerDisks the replaced disks that still hold a candidate
- */
+     * @param formerDisks the replaced disks that still hold a candidate
+     */
     record Registration(
             String nodeName,
             long processId,
             String diskId,
             long activeIncarnation,
             long logPosition,
-            boolean positionFinal, List<FormerDisk> formerDisks) { static Registration readFrom(WireReader reader) {
+            boolean positionFinal,
+            List<FormerDisk> formerDisks) {
+        static Registration readFrom(WireReader reader) {
             return new Registration(
                     reader.readString(),
                     reader.readLong(),
                     reader.readString(),
                     reader.readVarLong(),
                     reader.readLong(),
-                    reader.readBoolean(), reader.hasRemaining() ? reader.readList(FormerDisk::readFrom) : List.of());
+                    reader.readBoolean(),
+                    reader.hasRemaining() ? reader.readList(FormerDisk::readFrom) : List.of());
         }
 
         void writeTo(WireWriter writer) {
@@ -49,7 +52,9 @@ final class NodeRegistry {
                     .writeVarLong(activeIncarnation)
                     .writeLong(logPosition)
                     .writeBoolean(positionFinal);
-if (!formerDisks.isEmpty()) { writer.writeCollection(formerDisks, FormerDisk::writeTo); }
+            if (!formerDisks.isEmpty()) {
+                writer.writeCollection(formerDisks, FormerDisk::writeTo);
+            }
         }
     }
 
@@ -68,8 +73,8 @@ if (!formerDisks.isEmpty()) { writer.writeCollection(formerDisks, FormerDisk::wr
         long incarnation = editor.getLastId(IdSequence.INCARNATION) + 1;
         long oldestTrustedIncarnation = incarnation;
         long oldestProvenIncarnation = incarnation;
-List<FormerDisk> formerDisks = List.of();
-FormerDisk returnedDisk = null;
+        List<FormerDisk> formerDisks = List.of();
+        FormerDisk returnedDisk = null;
         if (node != null && previous != null) {
             if (previous.processId == command.processId()) {
                 return node.incarnation();
@@ -92,23 +97,32 @@ FormerDisk returnedDisk = null;
                 oldestTrustedIncarnation = node.oldestTrustedIncarnation();
                 oldestProvenIncarnation = previous.positionFinal ? node.oldestProvenIncarnation() : incarnation;
             }
-            returnedDisk = previous.formerDisks.stream().filter(disk -> !sameDisk && disk.matchesRegistration(command)).findFirst().orElse(null);
-formerDisks = new ArrayList<>(previous.formerDisks);
-if (!sameDisk) {
-formerDisks.add(new FormerDisk(previous.diskId, node.oldestTrustedIncarnation(), previous.activeIncarnation, node.incarnation(), previous.logPosition));
-}
-if (!command.descriptor().hasDataRole()
+            returnedDisk = previous.formerDisks.stream()
+                    .filter(disk -> !sameDisk && disk.matchesRegistration(command))
+                    .findFirst()
+                    .orElse(null);
+            formerDisks = new ArrayList<>(previous.formerDisks);
+            if (!sameDisk) {
+                formerDisks.add(new FormerDisk(
+                        previous.diskId,
+                        node.oldestTrustedIncarnation(),
+                        previous.activeIncarnation,
+                        node.incarnation(),
+                        previous.logPosition));
+            }
+            if (!command.descriptor().hasDataRole()
                     && !editor.getPlacement().getShardIds(name).isEmpty()) {
                 throw StoreException.ofIllegalArgument(
                         "node [" + name + "] holds shard copies: drain it before removing [data] from node.roles");
             }
         }
         if (returnedDisk != null) {
-// Only incarnations from a lower bound on are trusted. An unused one puts this disk's copies above those of the other.
-restoreCandidates(name, returnedDisk, editor.allocateIds(IdSequence.INCARNATION, 1));
-oldestProvenIncarnation = ++incarnation;
-}
-editor.allocateIds(IdSequence.INCARNATION, 1);
+            // Only incarnations from a lower bound on are trusted. An unused one puts this disk's copies above those of
+            // the other.
+            restoreCandidates(name, returnedDisk, editor.allocateIds(IdSequence.INCARNATION, 1));
+            oldestProvenIncarnation = ++incarnation;
+        }
+        editor.allocateIds(IdSequence.INCARNATION, 1);
         registrations.put(
                 name,
                 new Registration(
@@ -116,7 +130,11 @@ editor.allocateIds(IdSequence.INCARNATION, 1);
                         command.processId(),
                         command.diskId(),
                         previous == null ? 0 : previous.activeIncarnation,
-                        command.logPosition(), false, formerDisks.stream().filter(disk -> holdsCandidate(name, disk)).toList()));
+                        command.logPosition(),
+                        false,
+                        formerDisks.stream()
+                                .filter(disk -> holdsCandidate(name, disk))
+                                .toList()));
         editor.putNode(new NodeMetadata(
                 command.descriptor(),
                 incarnation,
@@ -132,21 +150,26 @@ editor.allocateIds(IdSequence.INCARNATION, 1);
     }
 
     private boolean holdsCandidate(String nodeName, FormerDisk disk) {
-return editor.getPlacement().getShardIds(nodeName).stream().anyMatch(shardId -> disk.holdsCopy(editor.getMetadata().getShard(shardId).findCandidate(nodeName)));
-}
+        return editor.getPlacement().getShardIds(nodeName).stream()
+                .anyMatch(shardId ->
+                        disk.holdsCopy(editor.getMetadata().getShard(shardId).findCandidate(nodeName)));
+    }
 
-/** Gives {@code incarnation} to the node's candidates on {@code disk}. No write was acknowledged without them. */
-private void restoreCandidates(String nodeName, FormerDisk disk, long incarnation) {
-for (ShardId shardId : List.copyOf(editor.getPlacement().getShardIds(nodeName))) {
-ShardMetadata shard = editor.getMetadata().getShard(shardId);
-if (disk.holdsCopy(shard.findCandidate(nodeName))) {
-UnaryOperator<InSyncCopy> restore = copy -> copy.nodeName().equals(nodeName) ? new InSyncCopy(copy.copyId(), nodeName, incarnation) : copy;
-editor.putShard(shard.withCandidates(shard.inSyncCopies().stream().map(restore).toList(), shard.eligibleCopies().stream().map(restore).toList()));
-}
-}
-}
+    /** Gives {@code incarnation} to the node's candidates on {@code disk}. No write was acknowledged without them. */
+    private void restoreCandidates(String nodeName, FormerDisk disk, long incarnation) {
+        for (ShardId shardId : List.copyOf(editor.getPlacement().getShardIds(nodeName))) {
+            ShardMetadata shard = editor.getMetadata().getShard(shardId);
+            if (disk.holdsCopy(shard.findCandidate(nodeName))) {
+                UnaryOperator<InSyncCopy> restore = copy ->
+                        copy.nodeName().equals(nodeName) ? new InSyncCopy(copy.copyId(), nodeName, incarnation) : copy;
+                editor.putShard(shard.withCandidates(
+                        shard.inSyncCopies().stream().map(restore).toList(),
+                        shard.eligibleCopies().stream().map(restore).toList()));
+            }
+        }
+    }
 
-/** After a restart, the copy's next report decides whether it is usable. */
+    /** After a restart, the copy's next report decides whether it is usable. */
     private void resetCopies(String nodeName, boolean diskReplaced) {
         for (ShardId shardId : List.copyOf(editor.getPlacement().getShardIds(nodeName))) {
             ShardMetadata shard = editor.getMetadata().getShard(shardId);
@@ -209,7 +232,8 @@ editor.putShard(shard.withCandidates(shard.inSyncCopies().stream().map(restore).
                             previous.diskId,
                             incarnation,
                             Math.max(previous.logPosition, logPosition),
-                            previous.positionFinal || positionFinal, previous.formerDisks));
+                            previous.positionFinal || positionFinal,
+                            previous.formerDisks));
         }
     }
 

@@ -108,12 +108,18 @@ final class PrimarySelector {
             return awaitsLiveNode(promotableCopies, pending, nowMillis) ? shard : promoteAmong(shard, provenReports);
         }
         List<AssignedCopy> trustedCopies = filterCopies(shard, copy -> metadata.isDiskTrusted(shard, copy));
-List<CopyReport> failedReports = streamReports(trustedCopies, pending).filter(CopyReport::isFailedWithKnownContent).toList();
-if (countConclusiveReports(trustedCopies, pending) + failedReports.size() < trustedCopies.size() || awaitsLiveNode(shard.assignedCopies(), pending, nowMillis)) {
+        List<CopyReport> failedReports = streamReports(trustedCopies, pending)
+                .filter(CopyReport::isFailedWithKnownContent)
+                .toList();
+        if (countConclusiveReports(trustedCopies, pending) + failedReports.size() < trustedCopies.size()
+                || awaitsLiveNode(shard.assignedCopies(), pending, nowMillis)) {
             return shard.withHandoffNode(null);
         }
         List<CopyReport> reports = listUsableReports(promotableCopies, pending);
-List<CopyReport> completeReports = findCompleteReports(reports).stream().filter(report -> failedReports.stream().allMatch(failed -> report.content().covers(failed.content()))).toList();
+        List<CopyReport> completeReports = findCompleteReports(reports).stream()
+                .filter(report -> failedReports.stream()
+                        .allMatch(failed -> report.content().covers(failed.content())))
+                .toList();
         if (completeReports.isEmpty()) {
             return requestMerge(shard, reports);
         }
@@ -132,7 +138,9 @@ List<CopyReport> completeReports = findCompleteReports(reports).stream().filter(
                 shard.inSyncCopies().isEmpty() && shard.eligibleCopies().isEmpty();
         List<CopyReport> candidateReports =
                 listUsableReports(filterCopies(shard, copy -> wasNew || isPromotable(shard, copy)), pending);
-        if (candidateReports.isEmpty() || countConclusiveReports(shard.assignedCopies(), pending) < shard.assignedCopies().size()) {
+        if (candidateReports.isEmpty()
+                || countConclusiveReports(shard.assignedCopies(), pending)
+                        < shard.assignedCopies().size()) {
             return shard.withHandoffNode(null);
         }
         List<CopyReport> reports = listUsableReports(shard.assignedCopies(), pending).stream()
@@ -194,13 +202,15 @@ List<CopyReport> completeReports = findCompleteReports(reports).stream().filter(
     }
 
     /** A copy whose disk failed may be intact, so its report does not count. */
-private long countConclusiveReports(List<AssignedCopy> copies, PendingShard pending) {
-return streamReports(copies, pending).filter(report -> report.condition() != CopyReport.Condition.FAILED).count();
-}
+    private long countConclusiveReports(List<AssignedCopy> copies, PendingShard pending) {
+        return streamReports(copies, pending)
+                .filter(report -> report.condition() != CopyReport.Condition.FAILED)
+                .count();
+    }
 
-private Stream<CopyReport> streamReports(List<AssignedCopy> copies, PendingShard pending) {
-return copies.stream().map(copy -> pending.findReport(getNode(copy))).filter(Objects::nonNull);
-}
+    private Stream<CopyReport> streamReports(List<AssignedCopy> copies, PendingShard pending) {
+        return copies.stream().map(copy -> pending.findReport(getNode(copy))).filter(Objects::nonNull);
+    }
 
     /** Returns whether to wait, for a bounded time, so that more copies start in sync and the primaries are balanced. */
     private boolean awaitsLiveNode(List<AssignedCopy> copies, PendingShard pending, long nowMillis) {
@@ -209,8 +219,7 @@ return copies.stream().map(copy -> pending.findReport(getNode(copy))).filter(Obj
     }
 
     private List<CopyReport> listUsableReports(List<AssignedCopy> copies, PendingShard pending) {
-        return streamReports(copies, pending).filter(CopyReport::usable)
-                .toList();
+        return streamReports(copies, pending).filter(CopyReport::usable).toList();
     }
 
     private List<CopyReport> filterLive(List<CopyReport> reports) {

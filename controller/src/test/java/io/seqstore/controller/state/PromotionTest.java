@@ -1,7 +1,4 @@
 package io.seqstore.controller.state;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.seqstore.common.metadata.NodeMetadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +9,7 @@ import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
@@ -20,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The choice of a primary among copies that have restarted, and what an operator is told and allowed. */
 class PromotionTest {
@@ -68,39 +68,47 @@ class PromotionTest {
     }
 
     @ParameterizedTest
-@CsvSource({"100, 0, true", "99, 0, false", "100, -1, false", "100, 10, false"})
-void diskIsTrustedAgainAfterStartsOnEmptyDisksUnlessItIsAnImage(long logPosition, long incarnationOffset, boolean trusted) {
-long incarnation = cluster.getMetadata().getNode(replicaA).incarnation();
-cluster.applyCommand(new Command.RecordLogPosition(replicaA, incarnation, 100));
-cluster.setNodeState(NodeState.ABSENT, NODES);
-NODES.forEach(name -> cluster.restartNode(name, "empty", 0));
-cluster.restartNode(replicaA, "empty", 0);
-cluster.restartNode(replicaA, "other-empty", 0);
+    @CsvSource({"100, 0, true", "99, 0, false", "100, -1, false", "100, 10, false"})
+    void diskIsTrustedAgainAfterStartsOnEmptyDisksUnlessItIsAnImage(
+            long logPosition, long incarnationOffset, boolean trusted) {
+        long incarnation = cluster.getMetadata().getNode(replicaA).incarnation();
+        cluster.applyCommand(new Command.RecordLogPosition(replicaA, incarnation, 100));
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        NODES.forEach(name -> cluster.restartNode(name, "empty", 0));
+        cluster.restartNode(replicaA, "empty", 0);
+        cluster.restartNode(replicaA, "other-empty", 0);
 
-restartOnFirstDisk(replicaA, incarnation + incarnationOffset, logPosition);
-NODES.forEach(name -> cluster.applyCommand(cluster.createReport(getShard(), name, true, name.equals(replicaA) ? 10 : -1)));
+        restartOnFirstDisk(replicaA, incarnation + incarnationOffset, logPosition);
+        NODES.forEach(name ->
+                cluster.applyCommand(cluster.createReport(getShard(), name, true, name.equals(replicaA) ? 10 : -1)));
 
-assertThat(getShard().primaryNode()).isEqualTo(trusted ? replicaA : null);
-assertThat(getShard().historyId()).isOne();
-assertThat(getShard().findAssignedCopy(replicaA).mayHaveMissedWrites()).isEqualTo(!trusted);
-}
+        assertThat(getShard().primaryNode()).isEqualTo(trusted ? replicaA : null);
+        assertThat(getShard().historyId()).isOne();
+        assertThat(getShard().findAssignedCopy(replicaA).mayHaveMissedWrites()).isEqualTo(!trusted);
+    }
 
-@Test
-void returnedDiskIsNotTrustedForACopyThatWasAdmittedOnAnother() {
-long incarnation = cluster.getMetadata().getNode(replicaA).incarnation();
-cluster.executeTransaction(new MetadataChange.CreateIndex("scratch", Map.of("number_of_shards", "3", "number_of_replicas", "0"), "{}"));
-cluster.settleShards();
-ShardId shardId = getShard().shardId();
-cluster.restartNode(replicaA, "empty", 0);
-assertThat(cluster.applyNodeResponses(shard -> shard.shardId().equals(shardId))).isTrue();
+    @Test
+    void returnedDiskIsNotTrustedForACopyThatWasAdmittedOnAnother() {
+        long incarnation = cluster.getMetadata().getNode(replicaA).incarnation();
+        cluster.executeTransaction(new MetadataChange.CreateIndex(
+                "scratch", Map.of("number_of_shards", "3", "number_of_replicas", "0"), "{}"));
+        cluster.settleShards();
+        ShardId shardId = getShard().shardId();
+        cluster.restartNode(replicaA, "empty", 0);
+        assertThat(cluster.applyNodeResponses(shard -> shard.shardId().equals(shardId)))
+                .isTrue();
 
-restartOnFirstDisk(replicaA, incarnation, 0);
+        restartOnFirstDisk(replicaA, incarnation, 0);
 
-assertThat(cluster.getMetadata().getShards()).filteredOn(shard -> shard.findCandidate(replicaA) != null).hasSize(2).allSatisfy(shard ->
-assertThat(cluster.getMetadata().isDiskTrusted(shard, shard.findAssignedCopy(replicaA))).isEqualTo(!shard.shardId().equals(shardId)));
-}
+        assertThat(cluster.getMetadata().getShards())
+                .filteredOn(shard -> shard.findCandidate(replicaA) != null)
+                .hasSize(2)
+                .allSatisfy(shard -> assertThat(
+                                cluster.getMetadata().isDiskTrusted(shard, shard.findAssignedCopy(replicaA)))
+                        .isEqualTo(!shard.shardId().equals(shardId)));
+    }
 
-@Test
+    @Test
     void delayedReportDoesNotReplaceALaterOne() {
         cluster.setNodeState(NodeState.ABSENT, NODES);
         restartAndReport(replicaA, 30);
@@ -248,8 +256,9 @@ assertThat(cluster.getMetadata().isDiskTrusted(shard, shard.findAssignedCopy(rep
                 null)));
     }
 
-private void restartOnFirstDisk(String name, long diskIncarnation, long logPosition) {
-NodeMetadata node = cluster.getMetadata().getNode(name);
-cluster.applyCommand(new Command.RegisterNode(node.descriptor(), node.incarnation(), -1, "disk", diskIncarnation, logPosition));
-}
+    private void restartOnFirstDisk(String name, long diskIncarnation, long logPosition) {
+        NodeMetadata node = cluster.getMetadata().getNode(name);
+        cluster.applyCommand(new Command.RegisterNode(
+                node.descriptor(), node.incarnation(), -1, "disk", diskIncarnation, logPosition));
+    }
 }

@@ -60,7 +60,7 @@ public final class ShardRuntime implements Closeable {
     private final PressureMonitor pressure;
     private final ShardLoops loops;
     private final LocalCopies copies;
-private final KeepAliveMonitor keepAlives;
+    private final KeepAliveMonitor keepAlives;
 
     /** Its queue is bounded by the copies, each of which has few file operations pending. */
     private final ScheduledExecutorService fileExecutor;
@@ -77,7 +77,7 @@ private final KeepAliveMonitor keepAlives;
         monitorCpuStarvation(loops.getLoops().getFirst(), pressure);
         copies = new LocalCopies(peers.getLocalNodeName(), loops);
         keepAlives = new KeepAliveMonitor(peers, copies, loops);
-loops.getLoops().getFirst().addPoller(keepAlives::exchangeKeepAlivesIfDue);
+        loops.getLoops().getFirst().addPoller(keepAlives::exchangeKeepAlivesIfDue);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
         positionRecord = new LogPositionRecord(
                 settings.get(ControllerSettings.PATH_RUNTIME),
@@ -157,7 +157,7 @@ loops.getLoops().getFirst().addPoller(keepAlives::exchangeKeepAlivesIfDue);
             ShardHost host = new ShardHost(config, ports);
             loop.execute(() -> loop.setHost(host));
             loop.addPoller(() -> host.setPeerConditions(conditionMonitor.updateConditions(host.drainLaggingNodes())));
-loop.addPoller(() -> host.setIsolated(keepAlives.isIsolated()));
+            loop.addPoller(() -> host.setIsolated(keepAlives.isIsolated()));
         }
         LocalChangeFilter filter = new LocalChangeFilter(peers.getLocalNodeName());
         controller.addListener((metadata, delta) -> {

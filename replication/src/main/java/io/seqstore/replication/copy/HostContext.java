@@ -29,7 +29,7 @@ public final class HostContext {
     private PeerConditions peerConditions = PeerConditions.NORMAL;
     private long linkResignationMillis = -LINK_RESIGNATION_INTERVAL_MILLIS;
     private boolean isolated;
-private long lastClockMillis;
+    private long lastClockMillis;
     private long nowMillis;
     private long lastId;
     private int totalCatchUpWeight = 1;
@@ -65,11 +65,15 @@ private long lastClockMillis;
     }
 
     /** Returns whether most of the nodes that send keep-alives to this node are silent, although they are live. */
-public boolean isIsolated() { return isolated; }
+    public boolean isIsolated() {
+        return isolated;
+    }
 
-public void setIsolated(boolean newIsolated) { isolated = newIsolated; }
+    public void setIsolated(boolean newIsolated) {
+        isolated = newIsolated;
+    }
 
-public void addLaggingNode(String nodeName) {
+    public void addLaggingNode(String nodeName) {
         laggingNodes.add(nodeName);
     }
 

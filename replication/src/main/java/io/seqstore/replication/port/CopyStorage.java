@@ -13,8 +13,8 @@ public interface CopyStorage {
     /** Returns the shards that had files at process start, but no intact copy. */
     List<ShardId> getUnrecoveredShards();
 
-/** Returns whether an I/O error kept recovery from opening the shard's files, which a restart may find intact. */
-boolean isUnreadable(ShardId shardId);
+    /** Returns whether an I/O error kept recovery from opening the shard's files, which a restart may find intact. */
+    boolean isUnreadable(ShardId shardId);
 
     /** Background. Durably creates an empty copy, replacing any files of {@code shardId}. No store of it is open. */
     CopyStore createCopy(ShardId shardId, CopyState state) throws IOException;

@@ -30,7 +30,7 @@ final class InSyncManager {
     private final CopyContext copy;
     private final CopyLog log;
     private final ReplicationGroup group;
-private final TermConfirmation confirmation;
+    private final TermConfirmation confirmation;
     private final ProgressMonitor ownDiskProgress = new ProgressMonitor();
     private long inSyncVersion = -1;
     private boolean requestPending;
@@ -42,7 +42,7 @@ private final TermConfirmation confirmation;
         this.copy = copy;
         this.log = copy.getLog();
         this.group = group;
-this.confirmation = confirmation;
+        this.confirmation = confirmation;
     }
 
     void applyMetadata() {
@@ -71,7 +71,9 @@ this.confirmation = confirmation;
     }
 
     boolean isIdle() {
-        return handoffStartMillis == NO_HANDOFF && !ownDiskProgress.isBehind() && group.getPeers().stream().noneMatch(peer -> peer.membership == Peer.Membership.ADMITTING);
+        return handoffStartMillis == NO_HANDOFF
+                && !ownDiskProgress.isBehind()
+                && group.getPeers().stream().noneMatch(peer -> peer.membership == Peer.Membership.ADMITTING);
     }
 
     /** Compares the primary's disk with that of its fastest replica; it must also finish the promotion's voids. */
@@ -117,7 +119,7 @@ this.confirmation = confirmation;
             health.resetCheckpointProgress(copy.getNowMillis());
             peer.membership = Peer.Membership.ADMITTING;
             peer.admissionSeqNo = log.getMaxSeqNo();
-peer.admissionRound = confirmation.getNextRound();
+            peer.admissionRound = confirmation.getNextRound();
             FaultPoints.hit("catch_up.admission_started");
         }
     }
@@ -127,7 +129,9 @@ peer.admissionRound = confirmation.getNextRound();
         List<InSyncCopy> admissions = new ArrayList<>();
         for (Peer peer : group.getPeers()) {
             // A request cannot be withdrawn, so without a quorum the copy would stay required even after it failed.
-if (peer.membership == Peer.Membership.ADMITTING && peer.hasReached(peer.admissionSeqNo) && confirmation.pollController(peer.admissionRound)) {
+            if (peer.membership == Peer.Membership.ADMITTING
+                    && peer.hasReached(peer.admissionSeqNo)
+                    && confirmation.pollController(peer.admissionRound)) {
                 peer.membership = Peer.Membership.ADMISSION_REQUESTED;
                 admissions.add(peer.identity);
             }
@@ -250,9 +254,9 @@ if (peer.membership == Peer.Membership.ADMITTING && peer.hasReached(peer.admissi
     }
 
     /**
- * Returns whether every in-sync replica is silent, and a successor may do better. A single replica that has never answered in
- * this term has usually resigned for the same reason, and would only resign again.
- */
+     * Returns whether every in-sync replica is silent, and a successor may do better. A single replica that has never answered in
+     * this term has usually resigned for the same reason, and would only resign again.
+     */
     private boolean isCutOff() {
         int silentCount = 0;
         for (Peer peer : group.getPeers()) {
@@ -266,12 +270,15 @@ if (peer.membership == Peer.Membership.ADMITTING && peer.hasReached(peer.admissi
                 silentCount++;
             }
         }
-        return silentCount > 1 || (silentCount == 1 && (copy.getHost().isIsolated() || (copy.getMinInSyncCopies() > 1 && hasAnyReplicaReported())));
-}
+        return silentCount > 1
+                || (silentCount == 1
+                        && (copy.getHost().isIsolated() || (copy.getMinInSyncCopies() > 1 && hasAnyReplicaReported())));
+    }
 
-private boolean hasAnyReplicaReported() {
-return group.getPeers().stream().anyMatch(peer -> peer.isInSync() && peer.session != null && peer.session.hasReported());
-}
+    private boolean hasAnyReplicaReported() {
+        return group.getPeers().stream()
+                .anyMatch(peer -> peer.isInSync() && peer.session != null && peer.session.hasReported());
+    }
 
     /**
      * This copy stays a candidate, because the successor may be dead. With {@code leaveSet}, for a fault that the metadata does

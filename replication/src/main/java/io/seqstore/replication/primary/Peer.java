@@ -19,8 +19,8 @@ final class Peer {
     /** The primary's {@code maxSeqNo} when admission began. */
     long admissionSeqNo;
 
-/** The round in which the controllers must answer before the admission is requested. */
-long admissionRound;
+    /** The round in which the controllers must answer before the admission is requested. */
+    long admissionRound;
 
     /** The copy's persisted global checkpoint, or the inherited retention floor until it reports one. */
     long retainedSeqNo;

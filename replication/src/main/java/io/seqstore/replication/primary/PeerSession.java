@@ -254,8 +254,8 @@ final class PeerSession implements HistoryStream.Target {
             host.addLaggingNode(peer.identity.nodeName());
         }
         // Probes queue behind the catch-up, so on a slow link only this answer shows that the session is alive.
-boolean silent = catchUpInTransit && health.getSilenceMillis(nowMillis) > Timeouts.SESSION_MILLIS / 2;
-if ((isConfirmingTerm() || silent) && confirmationTimer.tryFire(nowMillis)) {
+        boolean silent = catchUpInTransit && health.getSilenceMillis(nowMillis) > Timeouts.SESSION_MILLIS / 2;
+        if ((isConfirmingTerm() || silent) && confirmationTimer.tryFire(nowMillis)) {
             sendMessage(new ToReplica.ConfirmTerm(sentRound));
         }
         if (stream == null || isSettled()) {

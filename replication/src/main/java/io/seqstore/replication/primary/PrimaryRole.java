@@ -69,7 +69,7 @@ public final class PrimaryRole implements Role {
         copy.getRecovery().finishRecovery();
         group = new ReplicationGroup(copy, promotionSeqNo);
         confirmation = new TermConfirmation(copy, group);
-inSyncManager = new InSyncManager(copy, group, confirmation);
+        inSyncManager = new InSyncManager(copy, group, confirmation);
         writes = new WritePipeline(copy, group, confirmation);
         inSyncManager.applyMetadata();
     }

@@ -34,9 +34,9 @@ final class RemovalPolicy {
         } else if (assigned.failed()) {
             return new Cause("the copy reported itself unusable", true);
         } else if (health.getStallMillis() >= Timeouts.WRITE_MILLIS) {
-// Writes time out with this copy, and only its removal lets health and allocation see that.
-return new Cause("no progress for stallMillis=" + health.getStallMillis(), true);
-} else if (!node.isReachable()) {
+            // Writes time out with this copy, and only its removal lets health and allocation see that.
+            return new Cause("no progress for stallMillis=" + health.getStallMillis(), true);
+        } else if (!node.isReachable()) {
             // The controller's verdict alone can come from load, or from a partition that does not affect this shard.
             return new Cause(
                     "the node is absent",

@@ -49,15 +49,15 @@ final class TermConfirmation {
             }
         }
         return (!copy.hasEligibleCopies() || pollController(round)) && completed;
-}
+    }
 
-/** Returns whether a quorum of controllers has confirmed the term in {@code round} or a later one, and asks if not. */
-boolean pollController(long round) {
-if (controllerConfirmedRound < round) {
-askControllerIfDue();
-}
-return controllerConfirmedRound >= round;
-}
+    /** Returns whether a quorum of controllers has confirmed the term in {@code round} or a later one, and asks if not. */
+    boolean pollController(long round) {
+        if (controllerConfirmedRound < round) {
+            askControllerIfDue();
+        }
+        return controllerConfirmedRound >= round;
+    }
 
     private void askControllerIfDue() {
         if (controllerConfirmedRound == controllerSentRound) {

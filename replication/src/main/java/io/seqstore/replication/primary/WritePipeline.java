@@ -66,8 +66,8 @@ final class WritePipeline {
         this.confirmation = confirmation;
         retryGuard = new RetryGuard(log, copy.getLimits().maxTrackedRetryCount());
         // A read that waited for the voids would end the eligibility of other copies.
-RangeSet heldSlots = log.getHeldSlots();
-highestAcknowledgedSeqNo = heldSlots.isEmpty() ? -1 : heldSlots.getTo(heldSlots.getRangeCount() - 1);
+        RangeSet heldSlots = log.getHeldSlots();
+        highestAcknowledgedSeqNo = heldSlots.isEmpty() ? -1 : heldSlots.getTo(heldSlots.getRangeCount() - 1);
     }
 
     /** Returns a number that covers every write acknowledged, or shown by a read, in this or an earlier term. */

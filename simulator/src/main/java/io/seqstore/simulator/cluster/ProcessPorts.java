@@ -113,8 +113,10 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
         return storage.getUnrecoveredShards();
     }
 
-@Override
-public boolean isUnreadable(ShardId shardId) { return storage.isUnreadable(shardId); }
+    @Override
+    public boolean isUnreadable(ShardId shardId) {
+        return storage.isUnreadable(shardId);
+    }
 
     @Override
     public void detachCopy(ShardId shardId) throws IOException {

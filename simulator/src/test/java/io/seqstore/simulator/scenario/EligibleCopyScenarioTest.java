@@ -154,23 +154,24 @@ class EligibleCopyScenarioTest extends Scenario {
     }
 
     @Test
-void searchOnARestartedLastCopyKeepsTheOtherEligible() {
-long seqNo = indexDocument("a").getSeqNo(0);
-scheduler.runFor(1_000);
-List.of(replicaA, replicaB).forEach(this::stopAndAwaitRemoval);
-primary.killProcess();
-primary.startProcess();
-cluster.runUntil("the copy is promoted", () -> getShard().primaryTerm() > 1);
+    void searchOnARestartedLastCopyKeepsTheOtherEligible() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        scheduler.runFor(1_000);
+        List.of(replicaA, replicaB).forEach(this::stopAndAwaitRemoval);
+        primary.killProcess();
+        primary.startProcess();
+        cluster.runUntil("the copy is promoted", () -> getShard().primaryTerm() > 1);
 
-assertThat(awaitResult(cluster.getClient().sendBarrier(primary, shardId))).isEqualTo(seqNo);
-assertThat(getEligibleNodes()).containsExactly(replicaB.getName());
+        assertThat(awaitResult(cluster.getClient().sendBarrier(primary, shardId)))
+                .isEqualTo(seqNo);
+        assertThat(getEligibleNodes()).containsExactly(replicaB.getName());
 
-primary.eraseDisk();
-cluster.getNodes().forEach(SimulatedNode::startProcess);
-assertSeqNoOnAllCopies("a", seqNo);
-}
+        primary.eraseDisk();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
 
-@Test
+    @Test
     void checkpointAdvancesOnlyOnceTheEndOfEligibilityIsCommitted() {
         restartPrimaryAlone();
         long checkpoint = getStatus(primary).globalCheckpoint();

@@ -1,16 +1,16 @@
 package io.seqstore.simulator.scenario;
-import io.seqstore.common.batch.WriteAction;
-import io.seqstore.replication.message.ToReplica;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.batch.WriteAction;
 import io.seqstore.controller.state.Command;
+import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a restarted copy is promoted alone, and when it waits for the others. */
 class EvidenceScenarioTest extends Scenario {
@@ -107,11 +107,11 @@ class EvidenceScenarioTest extends Scenario {
         scheduler.runFor(1_000);
         replicaB.getProcess().expectFailures();
         replicaB.getProcess().runOnHost(host -> host.onLogFailure(new IOException("injected failure")));
-network.blockLink(replicaB.getName(), replicaA.getName()); // The image cannot fetch what it lacks.
-primary.eraseDisk();
-cluster.getNodes().forEach(SimulatedNode::startProcess);
-assertNoPromotion();
-network.unblockAllLinks();
+        network.blockLink(replicaB.getName(), replicaA.getName()); // The image cannot fetch what it lacks.
+        primary.eraseDisk();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertNoPromotion();
+        network.unblockAllLinks();
 
         replicaB.killProcess();
         replicaB.startProcess();
@@ -119,29 +119,30 @@ network.unblockAllLinks();
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void rebootedCopiesDoNotWaitForTheRepairOfAFailedDisk(boolean hasExtraOperation) {
-long seqNo = indexDocument("a").getSeqNo(0);
-scheduler.runFor(1_000);
-if (hasExtraOperation) {
-network.holdMessages(envelope -> envelope.message().term() == 1 && envelope.message().payload() instanceof ToReplica.Replicate);
-startWrite(WriteAction.INDEX, "unacknowledged");
-}
-cluster.getNodes().forEach(SimulatedNode::cutPower);
-primary.startProcess();
-scheduler.runFor(1_000);
-primary.getProcess().expectFailures();
-primary.getProcess().runOnHost(host -> host.onLogFailure(new IOException("No space left on device")));
+    @ValueSource(booleans = {false, true})
+    void rebootedCopiesDoNotWaitForTheRepairOfAFailedDisk(boolean hasExtraOperation) {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        scheduler.runFor(1_000);
+        if (hasExtraOperation) {
+            network.holdMessages(envelope ->
+                    envelope.message().term() == 1 && envelope.message().payload() instanceof ToReplica.Replicate);
+            startWrite(WriteAction.INDEX, "unacknowledged");
+        }
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        primary.startProcess();
+        scheduler.runFor(1_000);
+        primary.getProcess().expectFailures();
+        primary.getProcess().runOnHost(host -> host.onLogFailure(new IOException("No space left on device")));
 
-cluster.getNodes().forEach(SimulatedNode::startProcess);
-scheduler.runFor(5_000);
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        scheduler.runFor(5_000);
 
-assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isTrue();
-indexDocument("b");
-assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
-}
+        assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isTrue();
+        indexDocument("b");
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
+    }
 
-@Test
+    @Test
     void recentImageWaitsForAnEligibleCopy() {
         primary.setWithholdingLogPositions(true);
         Runnable restoreImage = primary.captureDiskImage();

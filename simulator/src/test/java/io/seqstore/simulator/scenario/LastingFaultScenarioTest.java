@@ -1,11 +1,11 @@
 package io.seqstore.simulator.scenario;
-import io.seqstore.simulator.cluster.SimulatedNode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.cluster.Reply;
+import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -59,40 +59,40 @@ class LastingFaultScenarioTest extends Scenario {
         scheduler.runFor(30_000);
 
         assertThat(getShard().permitsWrites(2)).isFalse();
-assertThat(getShard().primaryTerm()).isEqualTo(2);
-assertThat(getShard().findEligibleCopy(primary.getName())).isNotNull();
-assertThat(readSeqNo(replicaB, "absent")).isEqualTo(-1);
+        assertThat(getShard().primaryTerm()).isEqualTo(2);
+        assertThat(getShard().findEligibleCopy(primary.getName())).isNotNull();
+        assertThat(readSeqNo(replicaB, "absent")).isEqualTo(-1);
 
-network.unblockAllLinks();
-indexAfterRecovery();
-}
+        network.unblockAllLinks();
+        indexAfterRecovery();
+    }
 
-@Test
-void blockedDiskOfOneOfTheLastTwoCopiesBecomesVisibleInTheMetadata() {
-stopAndAwaitRemoval(replicaA);
-replicaB.setSyncMillis(60_000);
-startWrite(WriteAction.INDEX, "a");
-scheduler.runFor(30_000);
+    @Test
+    void blockedDiskOfOneOfTheLastTwoCopiesBecomesVisibleInTheMetadata() {
+        stopAndAwaitRemoval(replicaA);
+        replicaB.setSyncMillis(60_000);
+        startWrite(WriteAction.INDEX, "a");
+        scheduler.runFor(30_000);
 
-assertThat(getShard().permitsWrites(2)).isFalse();
-}
+        assertThat(getShard().permitsWrites(2)).isFalse();
+    }
 
-@Test
-void primariesThatReachNoOtherCopyStopResigning() {
-for (SimulatedNode node : cluster.getNodes()) {
-cluster.getNodes().forEach(peer -> network.blockLink(node.getName(), peer.getName()));
-node.getProcess().runOnHost(host -> host.setIsolated(true));
-}
-startWrite(WriteAction.INDEX, "a");
-scheduler.runFor(30_000);
+    @Test
+    void primariesThatReachNoOtherCopyStopResigning() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            cluster.getNodes().forEach(peer -> network.blockLink(node.getName(), peer.getName()));
+            node.getProcess().runOnHost(host -> host.setIsolated(true));
+        }
+        startWrite(WriteAction.INDEX, "a");
+        scheduler.runFor(30_000);
 
-assertThat(getShard().permitsWrites(2)).isFalse();
-assertThat(getShard().primaryTerm()).isLessThanOrEqualTo(4);
-}
+        assertThat(getShard().permitsWrites(2)).isFalse();
+        assertThat(getShard().primaryTerm()).isLessThanOrEqualTo(4);
+    }
 
-private void indexAfterRecovery() {
-replicaA.startProcess();
-cluster.runUntilConverged();
-assertSeqNoOnAllCopies("b", indexDocument("b").getSeqNo(0));
-}
+    private void indexAfterRecovery() {
+        replicaA.startProcess();
+        cluster.runUntilConverged();
+        assertSeqNoOnAllCopies("b", indexDocument("b").getSeqNo(0));
+    }
 }

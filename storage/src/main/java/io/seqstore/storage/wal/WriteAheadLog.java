@@ -1,6 +1,4 @@
 package io.seqstore.storage.wal;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A log with group commit. It has no thread: any thread appends, and {@link #commitGroup} writes and syncs what has
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * failed write or fsync fails the log permanently.
  */
 public final class WriteAheadLog implements Closeable {
-private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
 
     /** Bounds the memory that recovery needs for one frame. A larger record gets a frame of its own. */
     private static final int MAX_FRAME_BYTES = 8 << 20;
@@ -42,7 +42,6 @@ private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class
     private final WalDirectory directory;
     private final long fileBytes;
 
-
     // Guarded by this.
     private final Deque<Frame> pendingFrames = new ArrayDeque<>();
     private volatile long appendedPosition;
@@ -52,7 +51,7 @@ private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class
     private final ByteBuffer writeBuffer;
     private final byte[] recordHeader = new byte[WalFormat.RECORD_HEADER_BYTES];
     private final PositionMarker marker;
-private @Nullable WalFile file;
+    private @Nullable WalFile file;
 
     private final Object trimLock = new Object();
     private final LongAdder syncNanos = new LongAdder();
@@ -70,7 +69,7 @@ private @Nullable WalFile file;
     public WriteAheadLog(Disk disk, Path path, long fileBytes, int newSalt) throws IOException {
         directory = new WalDirectory(disk, path, createFormat(fileBytes, newSalt));
         marker = new PositionMarker(disk, path);
-this.fileBytes = fileBytes;
+        this.fileBytes = fileBytes;
         writeBuffer = fileBytes < MAX_WRITE_BUFFER_BYTES
                 ? ByteBuffer.allocate((int) fileBytes)
                 : ByteBuffer.allocateDirect(MAX_WRITE_BUFFER_BYTES);
@@ -95,7 +94,8 @@ this.fileBytes = fileBytes;
      * @param knownPosition a position known to have been durable, as each flushed one is; a shorter log is corrupt
      */
     public void recover(WalVisitor visitor, long knownPosition) throws IOException {
-        long minimumEndPosition = directory.getFlushedPositions().values().stream().reduce(Math.max(knownPosition, marker.getPosition()), Math::max);
+        long minimumEndPosition = directory.getFlushedPositions().values().stream()
+                .reduce(Math.max(knownPosition, marker.getPosition()), Math::max);
         long endPosition = directory.replayFiles(visitor);
         if (!verifyEndPosition(visitor, endPosition, minimumEndPosition)) {
             endPosition = minimumEndPosition;
@@ -103,32 +103,37 @@ this.fileBytes = fileBytes;
             directory.trimFiles(endPosition, visitor.listRetainedRanges());
         }
         try {
-// The last frame may have been synced without its marker, and will be acknowledged now.
-marker.advanceTo(endPosition);
-} catch (IOException e) {
-if (marker.getPosition() > 0) { throw e; }
-// A node must start with a full disk, on which the first marker may not fit. The next commit creates it.
-LOGGER.warn("cannot create the position marker of the write-ahead log: {}", e.toString());
-}
-appendedPosition = endPosition;
+            // The last frame may have been synced without its marker, and will be acknowledged now.
+            marker.advanceTo(endPosition);
+        } catch (IOException e) {
+            if (marker.getPosition() > 0) {
+                throw e;
+            }
+            // A node must start with a full disk, on which the first marker may not fit. The next commit creates it.
+            LOGGER.warn("cannot create the position marker of the write-ahead log: {}", e.toString());
+        }
+        appendedPosition = endPosition;
         durablePosition = endPosition;
     }
 
     /** Replays the log of a stopped node, as {@link #recover} does. */
     public static void replayExistingLog(Disk disk, Path path, WalVisitor visitor) throws IOException {
         long endPosition = new WalDirectory(disk, path, null).replayFiles(visitor);
-var _ = verifyEndPosition(visitor, endPosition, new PositionMarker(disk, path).getPosition());
-}
+        var _ = verifyEndPosition(visitor, endPosition, new PositionMarker(disk, path).getPosition());
+    }
 
-/** Returns whether the log reaches {@code minimumEndPosition}. Otherwise any copy may have lost records. */
-private static boolean verifyEndPosition(WalVisitor visitor, long endPosition, long minimumEndPosition) throws IOException {
-if (endPosition < minimumEndPosition) {
-visitor.onCorruption(null, Long.MAX_VALUE,
+    /** Returns whether the log reaches {@code minimumEndPosition}. Otherwise any copy may have lost records. */
+    private static boolean verifyEndPosition(WalVisitor visitor, long endPosition, long minimumEndPosition)
+            throws IOException {
+        if (endPosition < minimumEndPosition) {
+            visitor.onCorruption(
+                    null,
+                    Long.MAX_VALUE,
                     "the write-ahead log ends at position=" + endPosition + ", but position=" + minimumEndPosition
                             + " was durable");
-}
-return endPosition >= minimumEndPosition;
-}
+        }
+        return endPosition >= minimumEndPosition;
+    }
 
     /** Sets a non-blocking action that runs when the first record of a group is appended. */
     public void setAppendListener(Runnable appendListener) {
@@ -287,9 +292,9 @@ return endPosition >= minimumEndPosition;
         FaultPoints.hit("wal.after_fsync");
         // With the end marker, recovery also detects damage that resembles an unwritten sector.
         target.writeEndMarker(position);
-if (marker.getPosition() <= target.getStartPosition()) {
-marker.advanceTo(position);
-}
+        if (marker.getPosition() <= target.getStartPosition()) {
+            marker.advanceTo(position);
+        }
         durablePosition = position;
     }
 

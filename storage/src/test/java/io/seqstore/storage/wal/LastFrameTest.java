@@ -143,7 +143,7 @@ class LastFrameTest {
         private final int frameOffset;
         private final byte[] oldContent;
         private final byte[] newContent;
-private final MemoryDisk diskBeforeLastFrame;
+        private final MemoryDisk diskBeforeLastFrame;
 
         LogImage(boolean recycled, int precedingFrameCount) throws IOException {
             WriteAheadLog log = openLog(disk, new Replay());
@@ -160,7 +160,7 @@ private final MemoryDisk diskBeforeLastFrame;
             frameOffset = precedingFrameCount * FRAME_BYTES;
             oldContent = readLastFile();
             assertThat(oldContent.length > frameOffset + FRAME_BYTES).isEqualTo(recycled);
-diskBeforeLastFrame = disk.copyAfterPowerLoss(new SplittableRandom(1));
+            diskBeforeLastFrame = disk.copyAfterPowerLoss(new SplittableRandom(1));
             commitFrames(log, 1);
             newContent = Arrays.copyOf(oldContent, Math.max(oldContent.length, frameOffset + FRAME_BYTES));
             System.arraycopy(readLastFile(), frameOffset, newContent, frameOffset, FRAME_BYTES);

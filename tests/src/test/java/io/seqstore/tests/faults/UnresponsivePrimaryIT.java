@@ -34,19 +34,22 @@ class UnresponsivePrimaryIT {
     }
 
     @Test
-void failsOverToTheOnlyReplicaIfNoNodeReachesAnIdlePrimary() throws Exception {
-try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
-scenario.cluster.getClient().put("/" + INDEX, "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 1}}").requireSuccess();
-String primary = createIdleIndex(scenario);
-String[] otherNodes = scenario.getDataNodesExcept(primary);
+    void failsOverToTheOnlyReplicaIfNoNodeReachesAnIdlePrimary() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            scenario.cluster
+                    .getClient()
+                    .put("/" + INDEX, "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 1}}")
+                    .requireSuccess();
+            String primary = createIdleIndex(scenario);
+            String[] otherNodes = scenario.getDataNodesExcept(primary);
 
-scenario.blockBothWays(primary, otherNodes);
+            scenario.blockBothWays(primary, otherNodes);
 
-waitForFailover(scenario, otherNodes[0]);
-}
-}
+            waitForFailover(scenario, otherNodes[0]);
+        }
+    }
 
-/** Returns the node of the primary, once no shard has anything left to send. */
+    /** Returns the node of the primary, once no shard has anything left to send. */
     private static String createIdleIndex(FaultScenario scenario) throws Exception {
         scenario.cluster.getClient().put("/" + INDEX + "/_doc/1", "{}").requireSuccess();
         scenario.stopWorkload();

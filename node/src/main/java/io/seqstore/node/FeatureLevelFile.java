@@ -34,7 +34,7 @@ final class FeatureLevelFile {
         this.path = dataDirectory.resolve(FILE_NAME);
         this.release = release;
         try {
-            WireReader reader = FileFormat.FEATURE_LEVEL.readFile(disk, path);
+            WireReader reader = FileFormat.FEATURE_LEVEL.readFileAtStart(disk, path);
             recordedLevel = reader.readVarInt();
             if (!release.supportsLevel(recordedLevel)) {
                 throw new IOException("path.data=" + dataDirectory + " was set to feature level " + recordedLevel

@@ -77,7 +77,7 @@ final class DetachedCopies {
 
     private static Entry readEntry(Disk disk, Path path, ShardId shardId, long number) throws IOException {
         try {
-            WireReader reader = FileFormat.DETACHED_COPY.readFile(disk, path);
+            WireReader reader = FileFormat.DETACHED_COPY.readFileAtStart(disk, path);
             return new Entry(
                     new DetachedCopy(number, shardId, reader.readLong(), reader.readLong()),
                     new RecordRange(shardId, reader.readLong(), reader.readLong()));

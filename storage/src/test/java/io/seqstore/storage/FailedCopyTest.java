@@ -168,6 +168,29 @@ class FailedCopyTest {
         assertThat(test.storage.listCorruptCopies()).contains(FAILED_SHARD_ID);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {".wal", "control"})
+    void badSectorInTheLogCountsAsCorruption(String suffix) throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(10);
+        test.disk.setBadSector(test.findFiles(suffix).getLast(), 10);
+
+        test.restartProcess();
+        assertThat(test.storage.listCorruptCopies()).containsExactly(TestStorage.SHARD_ID);
+    }
+
+    @Test
+    void diskThatFailsEveryReadMarksNoCopyAsCorrupt() throws IOException {
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(10);
+        test.disk.setReadsFailing(true);
+        assertThatThrownBy(test::restartProcess).hasMessageContaining("cannot read /data/wal/control");
+
+        test.disk.setReadsFailing(false);
+        test.restartProcess();
+        test.model.verifyHistory(test.copy);
+    }
+
     @Test
     void recoversOnAFullDisk() throws IOException {
         TestStorage test = new TestStorage(1);

@@ -58,7 +58,7 @@ public final class IncarnationFile {
 
     private long readIncarnation() throws IOException {
         try {
-            return FileFormat.CLUSTER_STATE.readFile(disk, path).readLong();
+            return FileFormat.CLUSTER_STATE.readFileAtStart(disk, path).readLong();
         } catch (NoSuchFileException e) {
             return Long.MAX_VALUE; // No process has joined a cluster from this disk, so it has no copy to distrust.
         } catch (CorruptDataException e) {

@@ -15,7 +15,8 @@ public final class NodeNameFile {
     public static void verifyName(Disk disk, Path dataDirectory, String nodeName) throws IOException {
         Path path = dataDirectory.resolve("node.name");
         try {
-            String recordedName = FileFormat.CLUSTER_STATE.readFile(disk, path).readString();
+            String recordedName =
+                    FileFormat.CLUSTER_STATE.readFileAtStart(disk, path).readString();
             if (!recordedName.equals(nodeName)) {
                 throw new IOException("node.name [" + nodeName + "] does not match path.data [" + dataDirectory
                         + "], which belongs to node [" + recordedName + "]");

@@ -96,7 +96,7 @@ public final class WitnessStore {
     private ClusterWitness readFile() throws IOException {
         try {
             return disk.exists(path)
-                    ? ClusterWitness.readFrom(FileFormat.CLUSTER_STATE.readFile(disk, path))
+                    ? ClusterWitness.readFrom(FileFormat.CLUSTER_STATE.readFileAtStart(disk, path))
                     : ClusterWitness.NONE;
         } catch (CorruptDataException e) {
             LOG.warn("ignoring the corrupt file [{}]: {}", path, e.getReason());

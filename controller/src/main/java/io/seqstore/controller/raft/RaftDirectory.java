@@ -10,6 +10,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.RuntimeRecord;
 import io.seqstore.controller.protocol.RuntimeFile;
 import io.seqstore.controller.raft.RaftLogFormat.Content;
+import io.seqstore.storage.io.BadSectors;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.LocalDisk;
@@ -205,10 +206,7 @@ public final class RaftDirectory {
 
     /** Returns {@code fallback} if nothing of the file is readable. */
     private Content readContent(Path path, Content fallback) throws IOException {
-        byte[] bytes;
-        try (DiskFile file = disk.openForRead(path)) {
-            bytes = file.readBytes(0, Math.toIntExact(file.getSize()));
-        }
+        byte[] bytes = BadSectors.readFile(disk, path);
         Content content = fallback;
         try {
             content = RaftLogFormat.decodeFile(bytes, path);

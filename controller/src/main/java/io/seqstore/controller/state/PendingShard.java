@@ -2,6 +2,7 @@ package io.seqstore.controller.state;
 
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Comparator;
@@ -61,8 +62,9 @@ final class PendingShard {
         return report != null && report.incarnation() == node.incarnation() ? report : null;
     }
 
-    /** Clears what each evaluation of the shard computes again. */
-    void beginEvaluation() {
+    /** Clears what each evaluation of the shard computes again, and the reports that a new copy on the same node must not inherit. */
+    void beginEvaluation(ShardMetadata shard) {
+        reportsByNode.keySet().removeIf(nodeName -> shard.findAssignedCopy(nodeName) == null);
         deadlineMillis = NEVER;
         waitingForNode = false;
     }

@@ -208,7 +208,7 @@ final class ShardController {
             ShardMetadata shard = editor.getMetadata().findShard(shardId);
             PendingShard pending = getPendingShard(shardId);
             if (shard != null) {
-                pending.beginEvaluation();
+                pending.beginEvaluation(shard);
                 editor.putShard(copyPlanner.updateCopies(
                         primarySelector.updatePrimary(shard, pending, nowMillis), pending, nowMillis));
                 // Retiring the primary's copy starts a handoff.

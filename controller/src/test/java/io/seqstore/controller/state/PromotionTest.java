@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.CopyContent;
+import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
@@ -16,6 +18,7 @@ import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.PromotionAdvisor;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +109,49 @@ class PromotionTest {
                 .allSatisfy(shard -> assertThat(
                                 cluster.getMetadata().isDiskTrusted(shard, shard.findAssignedCopy(replicaA)))
                         .isEqualTo(!shard.shardId().equals(shardId)));
+    }
+
+    @Test
+    void copyThatFailedWithUnknownContentIsAwaited() {
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        NODES.forEach(name -> cluster.restartNode(name, "disk", 0));
+        cluster.applyCommand(new Command.ReportCopy(new CopyReport(
+                getShard().shardId(),
+                primary,
+                cluster.getMetadata().getNode(primary).incarnation(),
+                getShard().inSyncVersion(),
+                1,
+                CopyReport.Condition.FAILED,
+                1,
+                CopyContent.EMPTY)));
+        List.of(replicaA, replicaB).forEach(name -> reportCopy(name, 10));
+        cluster.advanceTime(DAY_MILLIS);
+
+        assertThat(getShard().primaryNode()).isNull();
+    }
+
+    @Test
+    void newCopyDoesNotInheritTheReportOfAnUnassignedOne() {
+        cluster.executeTransaction(new MetadataChange.CreateIndex(
+                "scratch", Map.of("number_of_shards", "3", "number_of_replicas", "0"), "{}"));
+        cluster.settleShards();
+        cluster.createIndex("new", 1);
+        Supplier<ShardMetadata> newShard = () -> cluster.getMetadata().getShards().stream()
+                .filter(shard -> shard.primaryTerm() == 0)
+                .findFirst()
+                .orElseThrow();
+        ShardId shardId = newShard.get().shardId();
+        cluster.applyCommand(cluster.createReport(newShard.get(), replicaA, true, -1));
+        cluster.setNodeState(NodeState.ABSENT, List.of(replicaA));
+        cluster.applyCommand(new Command.RemoveNode(replicaA));
+        cluster.setNodeState(NodeState.LIVE, List.of(replicaA));
+        assertThat(newShard.get().findAssignedCopy(replicaA)).isNotNull();
+
+        cluster.advanceTime(DAY_MILLIS);
+        cluster.applyCommand(new Command.Tick());
+        cluster.advanceTime(DAY_MILLIS);
+
+        assertThat(cluster.getMetadata().getShard(shardId).inSyncCopies()).isEmpty();
     }
 
     @Test

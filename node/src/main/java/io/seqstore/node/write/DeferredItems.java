@@ -8,7 +8,7 @@ import io.seqstore.common.batch.WriteResults;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The items that a primary left unexecuted, with status 429, because the updates before them used up its byte limit. */
+/** The items that a primary left unexecuted, with status 429, because the items before them used up its time or byte limit. */
 final class DeferredItems {
     private final ShardResponse response;
     private final WriteResults results;

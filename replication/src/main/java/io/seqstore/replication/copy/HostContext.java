@@ -14,6 +14,8 @@ public final class HostContext {
     /** A longer gap between two readings means that this process was paused, which is no evidence against a peer. */
     private static final long MAX_CLOCK_STEP_MILLIS = 250;
 
+    private static final long MAX_TICK_DELAY_MILLIS = 100;
+
     private static final long FILE_COPY_BURST_MILLIS = 100;
 
     /** If every link is slow, no successor is better, so resignations for impaired links are rare. */
@@ -114,6 +116,11 @@ public final class HostContext {
     /** Returns the time for which this host has been running, as of the last tick. */
     public long getNowMillis() {
         return nowMillis;
+    }
+
+    /** Returns whether work since the last tick, such as reads from a slow disk, is delaying the host's other copies. */
+    public boolean isTickOverdue() {
+        return ports.clock().getMonotonicMillis() - lastClockMillis > MAX_TICK_DELAY_MILLIS;
     }
 
     public void advanceTime() {

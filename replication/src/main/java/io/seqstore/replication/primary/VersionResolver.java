@@ -15,6 +15,7 @@ import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
@@ -32,6 +33,11 @@ final class VersionResolver {
     /** Small updates of large documents would otherwise make one request occupy any amount of heap and time. */
     private static final int MAX_UPDATED_SOURCE_BYTES = 8 << 20;
 
+    /** How long a request may go on resolving items while the host's tick is overdue. */
+    private static final long MIN_TIME_SLICE_MILLIS = 20;
+
+    private final HostContext host;
+    private final long startMillis;
     private final CopyLog log;
     private final UpdateFunction updateFunction;
     private final RetryGuard retryGuard;
@@ -48,6 +54,7 @@ final class VersionResolver {
     private boolean isFenced;
     private boolean isAliasStale;
     private long updatedSourceBytes;
+    private boolean deferring;
     private long observedSeqNo = -1;
 
     /** An operation of the new batch. Its source is its item's unless {@code mergedSource} is set. */
@@ -55,6 +62,8 @@ final class VersionResolver {
     private record StagedOperation(Operation operation, DocumentVersion version, byte @Nullable [] mergedSource) {}
 
     private VersionResolver(CopyContext copy, RetryGuard retryGuard, WriteRequest request, WriteAttempt attempt) {
+        host = copy.getHost();
+        startMillis = host.getPorts().clock().getMonotonicMillis();
         this.log = copy.getLog();
         this.updateFunction = copy.getHost().getPorts().updateFunction();
         this.retryGuard = retryGuard;
@@ -176,6 +185,10 @@ final class VersionResolver {
                     itemIndex, "the result of the first attempt was lost, and a later item wrote the document");
             return;
         }
+        if (deferring && !executedBefore && !attempt.followsUncertainAttempt()) {
+            deferItem(itemIndex, id); // The lookup can read the disk too.
+            return;
+        }
         StagedOperation staged = stagedById.get(id);
         DocumentVersion current = staged != null ? staged.version() : log.findVersion(id);
         if (current != null) {
@@ -192,12 +205,8 @@ final class VersionResolver {
             results.setFailure(itemIndex, AliasFence.createRefusal());
             return;
         }
-        if (updatedSourceBytes >= MAX_UPDATED_SOURCE_BYTES) {
-            // Every later item with an id is refused, so the coordinator can resend them in their order.
-            results.setFailure(
-                    itemIndex,
-                    StoreException.ofOverload("[" + id + "]: earlier updates of the shard request read "
-                            + updatedSourceBytes + " bytes, limit " + MAX_UPDATED_SOURCE_BYTES));
+        if (deferring) {
+            deferItem(itemIndex, id);
             return;
         }
         DocumentVersion live = current == null || current.deleted() ? null : current;
@@ -217,6 +226,18 @@ final class VersionResolver {
         } else {
             stageOperation(itemIndex, item, current, null);
         }
+        deferring = updatedSourceBytes >= MAX_UPDATED_SOURCE_BYTES
+                || (host.isTickOverdue()
+                        && host.getPorts().clock().getMonotonicMillis() - startMillis > MIN_TIME_SLICE_MILLIS);
+    }
+
+    /** Every later item with an id is refused too, so the coordinator can resend them in their order. */
+    private void deferItem(int itemIndex, String id) {
+        results.setFailure(
+                itemIndex,
+                StoreException.ofOverload(
+                        "[" + id + "]: earlier items of the shard request used up its time or its limit of "
+                                + MAX_UPDATED_SOURCE_BYTES + " bytes, with updatedSourceBytes=" + updatedSourceBytes));
     }
 
     private void resolveUpdate(

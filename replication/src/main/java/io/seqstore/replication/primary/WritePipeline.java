@@ -108,6 +108,9 @@ final class WritePipeline {
                         .callback()
                         .accept(new AttemptResult.Rejected(createFailure("a later attempt arrived first")));
             }
+            if (copy.getHost().isTickOverdue()) {
+                return; // The tick schedules another flush.
+            }
         }
     }
 

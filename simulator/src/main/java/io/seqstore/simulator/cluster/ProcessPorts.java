@@ -57,7 +57,16 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
 
     HostPorts toHostPorts() {
         return new HostPorts(
-                this, this, this, this, this, (_, source, body) -> WriteSemantics.applyUpdate(source, body), this);
+                this,
+                this,
+                this,
+                this,
+                this,
+                (_, source, body) -> {
+                    node.spendUpdateTime();
+                    return WriteSemantics.applyUpdate(source, body);
+                },
+                this);
     }
 
     @Nullable
@@ -202,7 +211,7 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
 
     @Override
     public long getMonotonicMillis() {
-        return scheduler.getNowMillis();
+        return scheduler.getNowMillis() + node.getBlockedMillis();
     }
 
     @Override

@@ -41,6 +41,8 @@ public final class SimulatedNode {
     private boolean mediaDamaged;
     private int syncMillis = 1;
     private int taskDelayMillis;
+    private int updateMillis;
+    private long blockedMillis;
     private long clockOffsetMillis;
 
     /** Unwinds a process from inside a file operation. */
@@ -261,6 +263,20 @@ public final class SimulatedNode {
     /** Sets how long a background task, and then its callback, may wait for a thread. */
     public void setTaskDelayMillis(int millis) {
         taskDelayMillis = millis;
+    }
+
+    /** Makes each update advance the shard host's monotonic clock within its step, as a read from a slow disk does. */
+    public void setUpdateMillis(int millis) {
+        updateMillis = millis;
+    }
+
+    /** Returns the total time that updates have taken. */
+    public long getBlockedMillis() {
+        return blockedMillis;
+    }
+
+    void spendUpdateTime() {
+        blockedMillis += updateMillis;
     }
 
     public boolean hasCopyFiles() {

@@ -69,7 +69,7 @@ enum Mutation {
     KEEP_LOCAL_CHECKPOINT_IN_NEW_TERM(
             "log/CopyLog", "historyId = newHistoryId; resetLocalCheckpoint();", "historyId = newHistoryId;"),
     COUNT_FSYNC_OF_OLD_TERM("log/CopyLog", "sync.term() == term", "true"),
-    NO_TERM_CONFIRMATION("primary/TermConfirmation", "return completed;", "return true;"),
+    NO_TERM_CONFIRMATION("primary/TermConfirmation", "|| pollController(round)) && completed;", "|| true);"),
     READ_FROM_COPY_OUT_OF_SYNC(
             "primary/PrimaryRole", "reader != null && reader.isInSync() && group.isReconciled(reader)", "true"),
     READ_ABOVE_GLOBAL_CHECKPOINT("copy/ReadQueue", "read, version.seqNo(),", "read, -1,"),
@@ -160,7 +160,9 @@ enum Mutation {
     READ_BEFORE_RECONCILIATION("primary/PrimaryRole", "&& group.isReconciled(reader)", ""),
     ACKNOWLEDGE_DUPLICATE_BEFORE_FSYNC("log/CopyLog", "if (hasPendingSync())", "if (false)"),
     FORGET_EARLIER_ACKNOWLEDGMENTS(
-            "primary/WritePipeline", "highestAcknowledgedSeqNo = log.getMaxSeqNo();", "highestAcknowledgedSeqNo = -1;"),
+            "primary/WritePipeline",
+            "highestAcknowledgedSeqNo = heldSlots.isEmpty() ?",
+            "highestAcknowledgedSeqNo = true ?"),
     NO_PREDECESSOR_REPAIR("log/PredecessorRepair", "return changed ?", "return false ?"),
     ACCEPT_MESSAGE_OF_OTHER_INCARNATION(
             "LocalShard", "message.replicaIncarnation() != host.getConfig().incarnation()", "false"),
@@ -276,12 +278,12 @@ enum Mutation {
             "EvidenceScenarioTest#delayedFinalPositionOfAnEarlierRunIsNoEvidence"),
     PROMOTE_AFTER_TIMEOUT(
             "state/PrimarySelector",
-            "metadata.isDiskTrusted(shard, copy)), pending)",
-            "metadata.isDiskTrusted(shard, copy)), pending) && !pending.hasWaited(5_000, nowMillis)",
+            "< trustedCopies.size()",
+            "< trustedCopies.size() && !pending.hasWaited(5_000, nowMillis)",
             "EvidenceScenarioTest#recentImageWaitsForTheOtherCopies"),
     PROMOTE_AFTER_METADATA_LOSS_WITHOUT_ALL_COPIES(
             "state/PrimarySelector",
-            "|| !haveAllReported(shard.assignedCopies(), pending)",
+            "|| countConclusiveReports(shard.assignedCopies(), pending) < shard.assignedCopies().size()",
             "",
             "EvidenceScenarioTest#runningCopiesWaitForEveryAssignedCopyAfterALossOfMetadata"),
     WAIT_ONLY_FOR_IN_SYNC_COPIES(
@@ -291,8 +293,8 @@ enum Mutation {
             "EvidenceScenarioTest#recentImageWaitsForAnEligibleCopy"),
     COUNT_FAILED_DISK_AS_REPORTED(
             "state/PrimarySelector",
-            "&& report.condition() != CopyReport.Condition.FAILED",
-            "",
+            "report.content().covers(failed.content())",
+            "true",
             "EvidenceScenarioTest#recentImageWaitsForACopyWhoseDiskFailed"),
     PROMOTE_WITHOUT_MERGE(
             "state/PrimarySelector",
@@ -396,8 +398,8 @@ enum Mutation {
             "EligibleCopyScenarioTest#lastCopyGivesUpTheEligibleOneForAReadThatNeedsAHigherCheckpoint"),
     READ_WITHOUT_FENCING_ELIGIBLE_COPIES(
             "primary/TermConfirmation",
-            "copy.hasEligibleCopies() &&",
-            "false &&",
+            "!copy.hasEligibleCopies() ||",
+            "true ||",
             "EligibleCopyScenarioTest#cutOffPrimaryAnswersNoReadAfterAnEligibleCopyHasSucceededIt"),
     DISCARD_ELIGIBLE_COPY(
             "primary/PeerSession",
@@ -417,8 +419,8 @@ enum Mutation {
             "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),
     TRUST_IMAGE_OF_EARLIER_INCARNATION(
             "state/NodeRegistry",
-            "node.oldestTrustedIncarnation(), previous.activeIncarnation",
-            "node.oldestTrustedIncarnation(), 0",
+            "node.oldestTrustedIncarnation(), previous.activeIncarnation)",
+            "node.oldestTrustedIncarnation(), 0)",
             "RestartScenarioTest#imageWithRecordsThatTheDiskLostIsNotPromoted"),
     ACCEPT_CONNECTION_FOR_ANOTHER_NODE(
             "../transport/Handshake",

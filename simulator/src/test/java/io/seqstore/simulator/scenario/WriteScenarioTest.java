@@ -7,6 +7,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteResults;
+import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.simulator.check.Coverage;
@@ -19,6 +20,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteScenarioTest extends Scenario {
     @Test
@@ -41,6 +44,31 @@ class WriteScenarioTest extends Scenario {
         assertSeqNoOnAllCopies("dropped", 0);
         assertThat(cluster.getModel(shardId).getCommittedOperationCount()).isEqualTo(1 + 64 * 313);
         assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 250", "250, 1"})
+    void slowUpdatesDoNotDelayTheTicksOfTheirHost(int requestCount, int itemCount) {
+        indexDocument("a");
+        primary.setUpdateMillis(10);
+        // The requests queue behind the reconciliation of a new term.
+        promoteCopy(replicaA);
+        cluster.runUntilConverged();
+        network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.Reconcile);
+        promoteCopy(primary);
+        scheduler.runFor(100);
+        List<Reply<WriteResults>> replies = Stream.generate(
+                        () -> sendWrite(Collections.nCopies(itemCount, WriteItem.of(WriteAction.UPDATE, "a", null))))
+                .limit(requestCount)
+                .toList();
+        scheduler.runFor(100);
+        network.stopHolding();
+
+        cluster.runUntil("the first update runs", () -> primary.getBlockedMillis() > 0);
+        assertThat(primary.getBlockedMillis()).isLessThan(Timeouts.LAG_MILLIS);
+        assertThat(replies)
+                .allSatisfy(
+                        reply -> assertThat(awaitResult(reply).getOutcome(0)).isNotEqualTo(WriteOutcome.FAILED));
     }
 
     @Test

@@ -74,6 +74,11 @@ public enum FileFormat {
         }
     }
 
+    /** As {@link #readFile}, but a {@linkplain BadSectors bad sector} counts as corruption. */
+    public WireReader readFileAtStart(Disk disk, Path path) throws IOException {
+        return decodeContent(BadSectors.readFile(disk, path), path);
+    }
+
     public WireReader decodeContent(byte[] bytes, Path path) throws IOException {
         int length = bytes.length - Integer.BYTES;
         if (length < HEADER_BYTES) {

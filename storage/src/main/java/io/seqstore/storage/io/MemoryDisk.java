@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -34,10 +35,16 @@ public final class MemoryDisk implements Disk {
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private volatile FaultHook faultHook = (operation, path) -> {};
     private volatile boolean readsFailing;
+    private final Map<MemoryInode, Long> badOffsets = new ConcurrentHashMap<>();
     private volatile long usableBytes = Long.MAX_VALUE;
 
     public void setReadsFailing(boolean readsFailing) {
         this.readsFailing = readsFailing;
+    }
+
+    /** Fails the reads of the file at {@code path} that include {@code offset}, until it is replaced. */
+    public void setBadSector(Path path, long offset) throws IOException {
+        badOffsets.put(getInode(path), offset);
     }
 
     public void setUsableBytes(long usableBytes) {
@@ -198,7 +205,8 @@ public final class MemoryDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer target) throws IOException {
-            if (readsFailing) {
+            long badOffset = badOffsets.isEmpty() ? -1 : badOffsets.getOrDefault(inode, -1L);
+            if (readsFailing || (offset <= badOffset && badOffset < offset + target.remaining())) {
                 throw new IOException("injected read error in " + path);
             }
             if (offset + target.remaining() > inode.getSize()) {

@@ -53,7 +53,7 @@ final class WalDirectory {
             writeControlFile(disk, directory, format, 0, List.of(), Map.of());
         } else {
             disk.syncDirectory(directory);
-            WireReader reader = FileFormat.WAL_CONTROL.readFile(disk, controlPath);
+            WireReader reader = FileFormat.WAL_CONTROL.readFileAtStart(disk, controlPath);
             format = new WalFormat(reader.readInt(), reader.readInt());
             firstPosition = reader.readLong();
             retainedFiles = reader.readList(RetainedFile::readFrom);
@@ -73,7 +73,7 @@ final class WalDirectory {
         WalFormat format = newFormat;
         for (long startPosition : files) {
             Path path = directory.resolve(WalFormat.formatFileName(startPosition));
-            try (WalFile file = new WalFile(disk.openForRead(path), newFormat, startPosition)) {
+            try (WalFile file = new WalFile(disk, path, disk.openForRead(path), newFormat, startPosition)) {
                 WalFile.Sectors header = file.readSectors(startPosition, WalFormat.FRAME_HEADER_BYTES);
                 if (!header.hasStaleStamp() && WalFormat.getPreviousEndPosition(header.payload(), 0) == startPosition) {
                     format = new WalFormat(WalFormat.decodeSalt(header.payload(), 0), newFormat.sectorBytes());
@@ -219,7 +219,8 @@ final class WalDirectory {
     }
 
     private WalFile openFile(long startPosition) throws IOException {
-        return new WalFile(disk.openForWrite(getPath(startPosition)), format, startPosition);
+        Path path = getPath(startPosition);
+        return new WalFile(disk, path, disk.openForWrite(path), format, startPosition);
     }
 
     private Path getPath(long startPosition) {

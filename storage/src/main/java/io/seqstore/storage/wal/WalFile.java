@@ -1,11 +1,14 @@
 package io.seqstore.storage.wal;
 
 import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.storage.io.BadSectors;
+import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 
 /**
  * Maps log positions to the sectors of one file. A sector is {@code stamp payload stamp}, and only payload bytes have
@@ -22,6 +25,8 @@ final class WalFile implements Closeable {
     private static final long STAMP_MULTIPLIER_INVERSE = 0xF1DE83E19937733DL;
     private static final byte[] PADDING = new byte[WalFormat.MAX_SECTOR_BYTES];
 
+    private final Disk disk;
+    private final Path path;
     private final DiskFile file;
     private final WalFormat format;
     private final long startPosition;
@@ -29,7 +34,9 @@ final class WalFile implements Closeable {
     private final long firstSectorNumber;
     private final long stamp;
 
-    WalFile(DiskFile file, WalFormat format, long startPosition) {
+    WalFile(Disk disk, Path path, DiskFile file, WalFormat format, long startPosition) {
+        this.disk = disk;
+        this.path = path;
         this.file = file;
         this.format = format;
         this.startPosition = startPosition;
@@ -56,7 +63,8 @@ final class WalFile implements Closeable {
         byte[] bytes = new byte[Math.ceilDiv(length, payloadBytes) * format.sectorBytes()];
         int availableBytes = Math.clamp(file.getSize() - fileOffset, 0, bytes.length);
         if (availableBytes > 0) {
-            file.read(fileOffset, ByteBuffer.wrap(bytes, 0, availableBytes));
+            System.arraycopy(
+                    BadSectors.readBytes(disk, path, file, fileOffset, availableBytes), 0, bytes, 0, availableBytes);
         }
         byte[] payload = new byte[length];
         boolean stale = false;

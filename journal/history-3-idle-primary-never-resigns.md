@@ -13,9 +13,10 @@ answers the rounds, and stays in sync.
 **Rejected.** A ping from the primary succeeds if only its inbound connections are blocked. A periodic message per shard grows with the
 number of shards, and wakes every shard thread.
 
-**Cost.** One small message per second and pair of nodes that share a shard.
+**Cost.** One small message per second and pair of nodes that share a shard, and three per data node.
 
-**Open.** With one replica and `index.min_in_sync_copies` 1, the primary removes the replica and stays unreachable, under yellow
-health. Two copies cannot tell which of them is cut off.
+**With one replica.** The first fix left this case: the primary removed its replica and stayed unreachable, because two copies cannot tell which of
+them is cut off. Other nodes can. Each data node now also sends keep-alives to the next three by name, and a primary that misses those of
+most senders, and of at least two, resigns instead. Only nodes that have sent one count, so nodes of 0.2.0 never make it look isolated.
 
-**Test.** `UnresponsivePrimaryIT#failsOverIfNoReplicaReachesAnIdlePrimary`.
+**Test.** `UnresponsivePrimaryIT#failsOverIfNoReplicaReachesAnIdlePrimary`, `#failsOverToTheOnlyReplica*`, `SingleReplicaScenarioTest`.

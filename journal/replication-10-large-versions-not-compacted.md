@@ -6,6 +6,6 @@
 
 **Fix.** Compaction also starts when a third of the bytes of a copy can be dropped.
 
-**Cost and limits.** A scan of batch metadata, at most once per 15 s and segment. The metric of retained history is still an estimate by count.
+**Cost and limits.** A scan of batch metadata, at most once per 15 s and segment. While the retention floor stands still, that scan measures what it retains, and the metric of retained history is the higher of this and the estimate by count.
 
-**Test.** `DiskSpaceTest#fewLargeSupersededVersionsStartACompaction`.
+**Test.** `DiskSpaceTest#fewLargeSupersededVersionsStartACompaction`, `#statisticsShowFewLargeVersionsThatALeaseRetains`.

@@ -6,6 +6,6 @@
 
 **Fix.** Compaction needs free space only for what it keeps of the segments that it rewrites.
 
-**Cost and limits.** Each compaction reads the metadata of all segments. It still commits all output at once.
+**Cost and limits.** Each compaction reads the metadata of all segments. It committed all output at once, until core-10.
 
 **Test.** `DiskSpaceTest#compactionNeedsFreeSpaceOnlyForItsOutput`.

@@ -40,6 +40,7 @@ final class CopyCompactor {
     private volatile @Nullable DerivedData derivedData;
 
     private volatile long expiredTombstoneSeqNo = -1;
+    private volatile long measuredObsoleteBytes;
 
     // Guarded by rewriteLock.
     private long scannedSeqNo = -1;
@@ -101,6 +102,11 @@ final class CopyCompactor {
         expiredTombstoneSeqNo = seqNo;
     }
 
+    /** Returns a low estimate of the bytes of superseded versions, as of the last plan since the last compaction. */
+    long getMeasuredObsoleteBytes() {
+        return measuredObsoleteBytes;
+    }
+
     /** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
     void runExclusively(CopyGuard.IoAction action) throws IOException {
         rewriteLock.lock();
@@ -114,9 +120,14 @@ final class CopyCompactor {
 
     void compact(long nowMillis) throws IOException {
         runExclusively(() -> {
-            guard.runMutation(() -> runCompaction(nowMillis));
-            if (lacksSpace) {
-                throw new IOException("the disk lacks the free space to compact " + directory.path());
+            // The replaced files of a step are deleted only once its mutation has ended.
+            long previousBytes;
+            do {
+                previousBytes = history.getFiles().getSizeBytes();
+                guard.runMutation(() -> runCompaction(nowMillis));
+            } while (history.getFiles().hasUnfinishedCompaction()
+                    && history.getFiles().getSizeBytes() < previousBytes);
+            if (lacksSpace || history.getFiles().hasUnfinishedCompaction()) { throw new IOException("the disk lacks the free space to compact " + directory.path());
             }
         });
     }
@@ -150,7 +161,7 @@ final class CopyCompactor {
                     files.getOperationCount() * thirdCount / 3);
             long planAgeMillis = Math.abs(nowMillis - planMillis);
             if (files.segments().isEmpty()
-                    || history.getObsoleteOperationCount() == 0
+                    || hasNothingToDrop()
                     || (lacksSpace && planAgeMillis < RECENT_COMPACTION_MILLIS && !hasRequiredSpace())) {
                 return;
             }
@@ -160,7 +171,8 @@ final class CopyCompactor {
                     && planAgeMillis
                             >= PLAN_INTERVAL_MILLIS_PER_SEGMENT
                                     * files.segments().size();
-            if (canDropOperations(files, limitSeqNo, threshold)
+            if ((files.hasUnfinishedCompaction() && getLimitSeqNo() >= files.unreplayableSeqNo())
+                    || canDropOperations(files, limitSeqNo, threshold)
                     || (planDue
                             && canReleaseBytes(files, limitSeqNo, files.getSizeBytes() * thirdCount / 3, nowMillis))) {
                 runCompaction(nowMillis);
@@ -182,14 +194,18 @@ final class CopyCompactor {
 
     private boolean canReleaseBytes(FileSet files, long limitSeqNo, long minBytes, long nowMillis) throws IOException {
         long lastSeqNo = files.segments().getLast().getInfo().lastSeqNo();
-        if (!lacksSpace && limitSeqNo == plannedLimitSeqNo && lastSeqNo == plannedLastSeqNo) {
+        // At an unchanged limit nothing more can be released, so the plan measures what the limit retains instead.
+        boolean measuring = !lacksSpace && limitSeqNo == plannedLimitSeqNo;
+        long planSeqNo = measuring ? lastSeqNo : limitSeqNo;
+        if (measuring && lastSeqNo == plannedLastSeqNo) {
             return false;
         }
         planMillis = nowMillis;
         plannedLimitSeqNo = limitSeqNo;
-        plannedLastSeqNo = lastSeqNo;
-
-        return createPlan(files, limitSeqNo).getReleasedBytes() >= minBytes;
+        plannedLastSeqNo = planSeqNo;
+        long releasedBytes = createPlan(files, planSeqNo).getReleasedBytes();
+        measuredObsoleteBytes = Math.max(measuredObsoleteBytes, releasedBytes);
+        return !measuring && releasedBytes >= minBytes;
     }
 
     private CompactionPlan createPlan(FileSet files, long limitSeqNo) throws IOException {
@@ -211,8 +227,7 @@ final class CopyCompactor {
         resetScan();
         planMillis = nowMillis;
         lacksSpace = false;
-        if (history.getObsoleteOperationCount() == 0
-                || getLimitSeqNo() <= history.getFiles().compactedSeqNo()) {
+        if (hasNothingToDrop() || getLimitSeqNo() <= history.getFiles().compactedSeqNo()) {
             writer.flush();
             return;
         }
@@ -224,10 +239,16 @@ final class CopyCompactor {
         synchronized (leases) {
             limitSeqNo = Math.min(getLimitSeqNo(), input.state().globalCheckpoint());
         }
+        if (limitSeqNo < input.files().unreplayableSeqNo()) {
+            return;
+        }
         CompactionPlan plan = createPlan(input.files(), limitSeqNo);
         if (!checkFreeSpace(plan.getOutputBytes())) {
-
-            return;
+            long maxOutputBytes = directory.disk().getUsableBytes(directory.path()) - context.config.walBytes();
+            if (!plan.restrictOutput(maxOutputBytes)) {
+                return;
+            }
+            lacksSpace = false;
         }
         Compaction compaction =
                 new Compaction(input.files(), plan, limitSeqNo, expiredTombstoneSeqNo, this::checkNotCancelled);
@@ -239,11 +260,18 @@ final class CopyCompactor {
             guard.getReclaimer().retireFiles(compaction.getCreatedFiles(), true);
             return;
         }
+        measuredObsoleteBytes = 0;
         writer.flush();
         FaultPoints.hit("compaction.after_manifest");
         guard.getReclaimer().retireFiles(compaction.getReplacedFiles(), true);
-        lastCompactionMillis = nowMillis;
-        context.compactionCount.increment();
+        if (!plan.isPartial()) {
+            lastCompactionMillis = nowMillis;
+            context.compactionCount.increment();
+        }
+    }
+
+    private boolean hasNothingToDrop() {
+        return history.getObsoleteOperationCount() == 0 && !history.getFiles().hasUnfinishedCompaction();
     }
 
     /** Returns false if a new lease or a lower floor arrived during the compaction. */
@@ -281,6 +309,7 @@ final class CopyCompactor {
     private void resetScan() {
         scannedSeqNo = -1;
         droppableCount = 0;
+        plannedLimitSeqNo = -1;
         plannedLastSeqNo = -1;
     }
 

@@ -21,7 +21,7 @@ public interface History {
 
     /**
      * Returns the limit of the last compaction, or -1. Up to it, exactly the versions that were live at that sequence
-     * number remain; above it, every operation remains.
+     * number remain; above it, every operation remains. While a compaction proceeds in steps, some superseded versions remain too.
      */
     long getCompactedSeqNo();
 

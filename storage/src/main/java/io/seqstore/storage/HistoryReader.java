@@ -6,6 +6,7 @@ import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.StableHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,8 @@ final class HistoryReader implements History {
 
     @Override
     public long getCompactedSeqNo() {
-        return history.getFiles().compactedSeqNo();
+        FileSet files = history.getFiles();
+        return Math.max(files.compactedSeqNo(), files.unreplayableSeqNo());
     }
 
     @Override

@@ -66,7 +66,9 @@ public final class StoredCopy implements CopyStore {
         long sizeBytes = stableHistory.getSizeBytes();
         long liveCount = stableHistory.getLiveDocumentCount();
         long obsoleteCount = stableHistory.getObsoleteOperationCount();
-        long retainedBytes = (long) ((double) sizeBytes * obsoleteCount / Math.max(1, liveCount + obsoleteCount));
+        long retainedBytes =
+                Math.max(obsoleteCount == 0 ? 0 : Math.min(sizeBytes, compactor.getMeasuredObsoleteBytes()), (long)
+                        ((double) sizeBytes * obsoleteCount / Math.max(1, liveCount + obsoleteCount)));
         return new HistoryStatistics(
                 sizeBytes,
                 retainedBytes,

@@ -7,6 +7,8 @@ import io.seqstore.common.batch.BatchBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskSpaceTest {
     private static final int LARGE_SOURCE_BYTES = 40_000;
@@ -26,6 +28,64 @@ class DiskSpaceTest {
         assertThat(countSegmentBytes()).isLessThan(2 * LARGE_SOURCE_BYTES);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void compactionProceedsInStepsIfTheLiveDataExceedsTheFreeSpace(boolean forced) throws IOException {
+        int documentCount = 100;
+        for (int number = 0; number < 2 * documentCount; number++) {
+            test.writeDocuments(
+                    500,
+                    "temporary-" + number % 3,
+                    "id-" + (number < documentCount ? number : test.random.nextInt(documentCount)));
+            test.copy.flush();
+            test.storage.runMerges();
+        }
+        test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 250 * documentCount);
+
+        if (forced) {
+            test.copy.compact();
+        } else {
+            test.storage.runMaintenance(0);
+            assertThat(test.copy.stableHistory.getFiles().hasUnfinishedCompaction())
+                    .isTrue();
+            assertThat(test.copy.getHistory().getCompactedSeqNo()).isEqualTo(4L * documentCount - 1);
+            for (int step = 0; step < 10; step++) {
+                test.restartAfterPowerLoss();
+                test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 250 * documentCount);
+                test.storage.runMaintenance(0);
+            }
+        }
+
+        assertThat(test.copy.stableHistory.getFiles().hasUnfinishedCompaction()).isFalse();
+        assertThat(test.copy.getStatistics().obsoleteOperationCount()).isZero();
+        for (int number = 0; number < documentCount; number++) {
+            assertThat(test.copy
+                            .getHistory()
+                            .readOperation(test.copy.findVersion("id-" + number).seqNo())
+                            .source())
+                    .hasSize(500);
+        }
+    }
+
+    @Test
+    void compactionInStepsKeepsTheHistoryOfTheModel() throws IOException {
+        for (int round = 0; round < 60; round++) {
+            test.writeStableBatches(3);
+            test.copy.flush();
+        }
+        test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 3_000);
+        test.model.retentionFloor = test.model.checkpoint;
+        test.model.appendState(test.copy);
+        test.storage.commitLog();
+        test.storage.runMaintenance(0);
+        assertThat(test.copy.stableHistory.getFiles().hasUnfinishedCompaction()).isTrue();
+
+        test.restartAfterPowerLoss();
+        test.writeStableBatches(10);
+        test.compactThroughCheckpoint();
+        test.model.verifyHistory(test.copy);
+    }
+
     @Test
     void fewLargeSupersededVersionsStartACompaction() throws IOException {
         for (int number = 0; number < 200; number++) {
@@ -35,6 +95,22 @@ class DiskSpaceTest {
 
         test.storage.runMaintenance(3_600_000);
         assertThat(countSegmentBytes()).isLessThan(2 * LARGE_SOURCE_BYTES);
+    }
+
+    @Test
+    void statisticsShowFewLargeVersionsThatALeaseRetains() throws IOException {
+        for (int number = 0; number < 200; number++) {
+            test.writeDocuments(10, "small-" + number);
+        }
+        try (var _ = test.copy.getHistory().acquireLease(0)) {
+            overwriteLargeDocument();
+            test.storage.runMaintenance(3_600_000);
+            test.storage.runMaintenance(7_200_000);
+            assertThat(test.copy.getStatistics().retainedHistoryBytes()).isGreaterThan(18L * LARGE_SOURCE_BYTES);
+        }
+
+        test.storage.runMaintenance(10_800_000);
+        assertThat(test.copy.getStatistics().retainedHistoryBytes()).isZero();
     }
 
     @Test

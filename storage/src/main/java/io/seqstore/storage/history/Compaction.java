@@ -1,7 +1,5 @@
 package io.seqstore.storage.history;
 
-import static java.util.Objects.requireNonNull;
-
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.OperationType;
@@ -25,7 +23,7 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * Writes the files that replace a sealed {@link FileSet}, without the tombstones up to a limit and the versions that
- * operations up to that limit superseded. All are dropped in one commit, so no version outlives its tombstone.
+ * operations up to that limit superseded. A commit drops all of them, or those of the oldest segments, so no version outlives its tombstone.
  */
 public final class Compaction {
     /** A request that generated no id is forgotten only when it is old by the clock and by sequence numbers. */
@@ -93,7 +91,7 @@ public final class Compaction {
     /** Writes and syncs the new files. Returns false, having written nothing, if no operation can be dropped. */
     public boolean writeFiles(CopyDirectory directory, int segmentBytes, long nowMillis, LongSupplier earliestClock)
             throws IOException {
-        if (droppedSeqNos.isEmpty()) {
+        if (droppedSeqNos.isEmpty() && !input.hasUnfinishedCompaction()) {
             return false;
         }
         List<Segment> group = new ArrayList<>();
@@ -108,6 +106,9 @@ public final class Compaction {
         }
         rewriteSegments(group, directory, segmentBytes);
         FaultPoints.hit("compaction.segments_written");
+        if (plan.isPartial()) {
+            return true;
+        }
         outputRun =
                 IdRunMerger.mergeRuns(directory, input.runs(), entry -> isRetained(entry, nowMillis, earliestClock));
         createdFiles.add(outputRun);
@@ -136,11 +137,21 @@ public final class Compaction {
                                 current.segments().stream()
                                         .skip(input.segments().size()))
                         .toList(),
-                current.withRun(input.runs(), requireNonNull(outputRun)).runs(),
-                limitSeqNo,
-                Math.max(input.unreplayableSeqNo(), droppedSeqNos.last()),
+                outputRun == null
+                        ? current.runs()
+                        : current.withRun(input.runs(), outputRun).runs(),
+                plan.isPartial() ? input.compactedSeqNo() : limitSeqNo,
+                Math.max(input.unreplayableSeqNo(), getHighestDroppedSeqNo()),
                 Math.max(input.forgottenRequestMillis(), forgottenRequestMillis),
                 input.derivedSummary());
+    }
+
+    /** After a partial step, only the state at the limit is certain to be complete. */
+    private long getHighestDroppedSeqNo() {
+        if (plan.isPartial()) {
+            return limitSeqNo;
+        }
+        return droppedSeqNos.isEmpty() ? -1 : droppedSeqNos.last();
     }
 
     private void rewriteSegments(List<Segment> segments, CopyDirectory directory, int segmentBytes) throws IOException {

@@ -1,24 +1,30 @@
 package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.Segment;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** What a compaction through one sequence number would drop and rewrite. Computing it reads batch metadata only. */
 public final class CompactionPlan {
     final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
 
-    private final Set<Long> rewrittenFileNumbers = new HashSet<>();
-    private long releasedBytes;
-    private long outputBytes;
+    private final FileSet files;
+
+    /** The bytes that each rewritten segment releases, by file number. */
+    private final Map<Long, Long> releasedBytesByFile = new HashMap<>();
+
+    private boolean partial;
 
     /** {@code cancellationCheck} is called often, and throws to abandon the work. */
     public CompactionPlan(FileSet files, long limitSeqNo, int segmentBytes, Runnable cancellationCheck)
             throws IOException {
+        this.files = files;
         Compaction.findDroppable(files, files.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
         if (droppedSeqNos.isEmpty()) {
             return;
@@ -27,38 +33,66 @@ public final class CompactionPlan {
             cancellationCheck.run();
             Batch batch = segment.readMetadata(location);
             if (changesBatch(batch)) {
-                rewrittenFileNumbers.add(segment.getFileNumber());
-                releasedBytes += location.length() - estimateKeptBytes(batch);
+                releasedBytesByFile.merge(
+                        segment.getFileNumber(), location.length() - estimateKeptBytes(batch), Long::sum);
             } else if (segment.getInfo().dataBytes() < segmentBytes / 16) {
-                rewrittenFileNumbers.add(segment.getFileNumber());
+                releasedBytesByFile.putIfAbsent(segment.getFileNumber(), 0L);
             }
             return true;
         });
-        long unchangedBytes = files.segments().stream()
-                .filter(segment -> !rewritesSegment(segment))
-                .mapToLong(Segment::getSizeBytes)
-                .sum();
-        outputBytes = files.getSizeBytes() - unchangedBytes - releasedBytes;
+    }
+
+    /**
+     * Restricts the plan to the oldest segments whose output fits in {@code maxOutputBytes}, so that no version outlives its
+     * tombstone. Returns whether they release any space.
+     */
+    public boolean restrictOutput(long maxOutputBytes) {
+        partial = true;
+        long outputBytes = 0;
+        for (Segment segment : files.segments()) {
+            outputBytes += estimateOutputBytes(segment);
+            if (outputBytes > maxOutputBytes) {
+                releasedBytesByFile.remove(segment.getFileNumber());
+            }
+        }
+        return getReleasedBytes() > 0;
+    }
+
+    public boolean isPartial() {
+        return partial;
     }
 
     /** Returns a low estimate. */
     public long getReleasedBytes() {
-        return releasedBytes;
+        return releasedBytesByFile.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Returns a high estimate of the new files. */
     public long getOutputBytes() {
-        return outputBytes;
+        return files.segments().stream().mapToLong(this::estimateOutputBytes).sum()
+                + (partial
+                        ? 0
+                        : files.runs().stream()
+                                .mapToLong(DataFile::getSizeBytes)
+                                .sum());
+    }
+
+    private long estimateOutputBytes(Segment segment) {
+        return segment.getSizeBytes()
+                - releasedBytesByFile.getOrDefault(segment.getFileNumber(), segment.getSizeBytes());
     }
 
     boolean rewritesSegment(Segment segment) {
-        return rewrittenFileNumbers.contains(segment.getFileNumber());
+        return releasedBytesByFile.containsKey(segment.getFileNumber());
     }
 
     /** A batch can also hold the sources of rejected items, to which no operation refers. */
     boolean changesBatch(Batch batch) {
         long earlierCount = batch.getFirstSeqNo() == 0 ? 0 : droppedSeqNos.rankLong(batch.getFirstSeqNo() - 1);
-        return droppedSeqNos.rankLong(batch.getLastSeqNo()) > earlierCount
+        // An earlier step may have dropped the operations in the batch's range.
+        return (droppedSeqNos.rankLong(batch.getLastSeqNo()) > earlierCount
+                        && IntStream.range(0, batch.getOperationCount())
+                                .anyMatch(index -> droppedSeqNos.contains(batch.getSeqNo(index))))
                 || batch.getSources().getSourceCount() > batch.getOperationCount();
     }
 

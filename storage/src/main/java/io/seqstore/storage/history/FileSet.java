@@ -55,6 +55,14 @@ public record FileSet(
         return Stream.<DataFile>concat(segments.stream(), runs.stream()).toList();
     }
 
+    /**
+     * Returns whether a compaction through {@code unreplayableSeqNo} has rewritten only the oldest segments. The others still hold
+     * versions that it drops.
+     */
+    public boolean hasUnfinishedCompaction() {
+        return unreplayableSeqNo > compactedSeqNo;
+    }
+
     public long getSizeBytes() {
         return getFiles().stream().mapToLong(DataFile::getSizeBytes).sum();
     }

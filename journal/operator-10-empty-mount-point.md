@@ -10,6 +10,9 @@ usual checks, those candidates are trusted again, without evidence, so all are c
 **Rejected.** Restoring `oldestTrustedIncarnation` also trusts the copies that were admitted on the other disk, and an admission that is still in flight.
 The candidates of the returned disk get an unused, higher incarnation instead, so that one lower bound still suffices.
 
+**What the simulator found.** The first version forgot the disk when it returned, so a power loss before the node had recorded its new incarnation
+lost the trust again (seed 510082002).
+
 **Cost.** A field at the end of the node's registration. A controller of 0.2.0 drops it, and the disk is then distrusted as before.
 
 **Test.** `PromotionTest#diskIsTrustedAgainAfterStartsOnEmptyDisksUnlessItIsAnImage`, `#returnedDiskIsNotTrustedForACopyThatWasAdmittedOnAnother`.

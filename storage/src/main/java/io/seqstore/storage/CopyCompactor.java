@@ -127,7 +127,8 @@ final class CopyCompactor {
                 guard.runMutation(() -> runCompaction(nowMillis));
             } while (history.getFiles().hasUnfinishedCompaction()
                     && history.getFiles().getSizeBytes() < previousBytes);
-            if (lacksSpace || history.getFiles().hasUnfinishedCompaction()) { throw new IOException("the disk lacks the free space to compact " + directory.path());
+            if (lacksSpace || history.getFiles().hasUnfinishedCompaction()) {
+                throw new IOException("the disk lacks the free space to compact " + directory.path());
             }
         });
     }

@@ -6,24 +6,33 @@ import io.seqstore.common.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What was known about a disk when its node started on another, such as an empty mount point.
+ * What was known about a disk when its node started on another, such as an empty mount point. A disk in that state is complete for
+ * the node's candidates from {@code firstIncarnation} through {@code lastIncarnation}.
  *
- * @param activeIncarnation the last one that is known to have recorded itself on the disk
+ * @param maxDiskIncarnation an image that has run since has a later one, and may have used the lost log positions again
  */
 record FormerDisk(
-        String diskId, long oldestTrustedIncarnation, long activeIncarnation, long lastIncarnation, long logPosition) {
-    /** An image that has run since has a later incarnation, and may have used the lost log positions again. */
+        String diskId,
+        long minDiskIncarnation,
+        long maxDiskIncarnation,
+        long logPosition,
+        long firstIncarnation,
+        long lastIncarnation) {
     boolean matchesRegistration(Command.RegisterNode command) {
         return diskId.equals(command.diskId())
-                && command.diskIncarnation() >= Math.max(oldestTrustedIncarnation, activeIncarnation)
-                && command.diskIncarnation() <= lastIncarnation
+                && command.diskIncarnation() >= minDiskIncarnation
+                && command.diskIncarnation() <= maxDiskIncarnation
                 && command.logPosition() >= logPosition;
     }
 
     boolean holdsCopy(@Nullable InSyncCopy candidate) {
         return candidate != null
-                && candidate.incarnation() >= oldestTrustedIncarnation
+                && candidate.incarnation() >= firstIncarnation
                 && candidate.incarnation() <= lastIncarnation;
+    }
+
+    FormerDisk withCandidateIncarnation(long incarnation) {
+        return new FormerDisk(diskId, minDiskIncarnation, maxDiskIncarnation, logPosition, incarnation, incarnation);
     }
 
     static FormerDisk readFrom(WireReader reader) {
@@ -31,15 +40,17 @@ record FormerDisk(
                 fields.readString(),
                 fields.readVarLong(),
                 fields.readVarLong(),
+                fields.readLong(),
                 fields.readVarLong(),
-                fields.readLong()));
+                fields.readVarLong()));
     }
 
     void writeTo(WireWriter writer) {
         writer.writeRecord(fields -> fields.writeString(diskId)
-                .writeVarLong(oldestTrustedIncarnation)
-                .writeVarLong(activeIncarnation)
-                .writeVarLong(lastIncarnation)
-                .writeLong(logPosition));
+                .writeVarLong(minDiskIncarnation)
+                .writeVarLong(maxDiskIncarnation)
+                .writeLong(logPosition)
+                .writeVarLong(firstIncarnation)
+                .writeVarLong(lastIncarnation));
     }
 }

@@ -73,7 +73,7 @@ final class NodeRegistry {
         long incarnation = editor.getLastId(IdSequence.INCARNATION) + 1;
         long oldestTrustedIncarnation = incarnation;
         long oldestProvenIncarnation = incarnation;
-        List<FormerDisk> formerDisks = List.of();
+        List<FormerDisk> formerDisks = new ArrayList<>();
         FormerDisk returnedDisk = null;
         if (node != null && previous != null) {
             if (previous.processId == command.processId()) {
@@ -90,25 +90,27 @@ final class NodeRegistry {
             }
             // Positions alone do not suffice: an image can hold records that the disk lost, at positions used again
             // since.
+            long minDiskIncarnation = Math.max(node.oldestTrustedIncarnation(), previous.activeIncarnation);
             if (sameDisk
-                    && command.diskIncarnation()
-                            >= Math.max(node.oldestTrustedIncarnation(), previous.activeIncarnation)
+                    && command.diskIncarnation() >= minDiskIncarnation
                     && command.logPosition() >= previous.logPosition) {
                 oldestTrustedIncarnation = node.oldestTrustedIncarnation();
                 oldestProvenIncarnation = previous.positionFinal ? node.oldestProvenIncarnation() : incarnation;
+            } else {
+                returnedDisk = previous.formerDisks.stream()
+                        .filter(disk -> disk.matchesRegistration(command))
+                        .findFirst()
+                        .orElse(null);
             }
-            returnedDisk = previous.formerDisks.stream()
-                    .filter(disk -> !sameDisk && disk.matchesRegistration(command))
-                    .findFirst()
-                    .orElse(null);
-            formerDisks = new ArrayList<>(previous.formerDisks);
+            formerDisks.addAll(previous.formerDisks);
             if (!sameDisk) {
                 formerDisks.add(new FormerDisk(
                         previous.diskId,
-                        node.oldestTrustedIncarnation(),
-                        previous.activeIncarnation,
+                        minDiskIncarnation,
                         node.incarnation(),
-                        previous.logPosition));
+                        previous.logPosition,
+                        node.oldestTrustedIncarnation(),
+                        node.incarnation()));
             }
             if (!command.descriptor().hasDataRole()
                     && !editor.getPlacement().getShardIds(name).isEmpty()) {
@@ -120,6 +122,8 @@ final class NodeRegistry {
             // Only incarnations from a lower bound on are trusted. An unused one puts this disk's copies above those of
             // the other.
             restoreCandidates(name, returnedDisk, editor.allocateIds(IdSequence.INCARNATION, 1));
+            // The process may end before it has recorded its incarnation on the disk.
+            formerDisks.add(returnedDisk.withCandidateIncarnation(incarnation));
             oldestProvenIncarnation = ++incarnation;
         }
         editor.allocateIds(IdSequence.INCARNATION, 1);

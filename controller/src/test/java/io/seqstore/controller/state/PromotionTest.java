@@ -81,6 +81,8 @@ class PromotionTest {
         cluster.restartNode(replicaA, "empty", 0);
         cluster.restartNode(replicaA, "other-empty", 0);
 
+        // The first process ends before it has recorded its incarnation.
+        restartOnFirstDisk(replicaA, incarnation + incarnationOffset, logPosition);
         restartOnFirstDisk(replicaA, incarnation + incarnationOffset, logPosition);
         NODES.forEach(name ->
                 cluster.applyCommand(cluster.createReport(getShard(), name, true, name.equals(replicaA) ? 10 : -1)));
@@ -305,6 +307,6 @@ class PromotionTest {
     private void restartOnFirstDisk(String name, long diskIncarnation, long logPosition) {
         NodeMetadata node = cluster.getMetadata().getNode(name);
         cluster.applyCommand(new Command.RegisterNode(
-                node.descriptor(), node.incarnation(), -1, "disk", diskIncarnation, logPosition));
+                node.descriptor(), node.incarnation(), -node.incarnation(), "disk", diskIncarnation, logPosition));
     }
 }

@@ -148,6 +148,10 @@ public final class ClusterChecker {
     }
 
     void onShardChanged(ShardMetadata previous, ShardMetadata shard) {
+        if (shard.primaryTerm() == previous.primaryTerm()) {
+            carryDiskLosses(previous.inSyncCopies(), shard.inSyncCopies());
+            carryDiskLosses(previous.eligibleCopies(), shard.eligibleCopies());
+        }
         if (shard.historyId() != previous.historyId()) {
             cluster.getCoverage().countState(Coverage.State.FORCED_PROMOTION);
             cluster.getModel(shard.shardId(), previous.historyId()).abandonHistory();
@@ -254,6 +258,16 @@ public final class ClusterChecker {
         return shard.conflictNode() != null
                 && corruptIncarnations.getOrDefault(new CopyKey(shard.shardId(), member.nodeName()), -1L)
                         >= member.incarnation();
+    }
+
+    /** The candidates of a former disk get a new incarnation when it returns. Here only an image of it can return. */
+    private void carryDiskLosses(List<InSyncCopy> previousMembers, List<InSyncCopy> members) {
+        for (InSyncCopy member : members) {
+            if (previousMembers.stream()
+                    .anyMatch(previous -> previous.copyId() == member.copyId() && !hasSurvived(previous))) {
+                lostIncarnationsByNode.merge(member.nodeName(), member.incarnation(), Math::max);
+            }
+        }
     }
 
     private boolean hasSurvived(InSyncCopy member) {

@@ -414,7 +414,7 @@ enum Mutation {
     TRUST_OLD_DISK("state/NodeRegistry", "&& command.logPosition() >= previous.logPosition", ""),
     TRUST_ABANDONED_DISK(
             "state/NodeRegistry",
-            "&& command.diskIncarnation() >= Math.max(node.oldestTrustedIncarnation(), previous.activeIncarnation)",
+            "&& command.diskIncarnation() >= minDiskIncarnation",
             "",
             "RestartScenarioTest#longerImageOfAnAbandonedLogIsNotPromoted"),
     TRUST_IMAGE_OF_EARLIER_INCARNATION(

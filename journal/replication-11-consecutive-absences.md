@@ -6,6 +6,6 @@
 
 **Fix.** Progress of a catch-up starts a new retention window.
 
-**Cost and limits.** Only the primary that served the catch-up knows of it, so a failover returns to the earlier window.
+**Cost and limits.** Only the primary that served the catch-up knows of it, so a failover returned to the earlier window, until core-13.
 
 **Test.** `RetentionScenarioTest#interruptedCatchUpStartsANewWindow`.

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +37,7 @@ final class SnapshotTarget implements SnapshotInstaller {
     private final CopyCompactor compactor;
     private final SnapshotDescriptor descriptor;
     private final Deque<SnapshotDescriptor.Extent> missingExtents;
+    private final AtomicLong verifiedBytes = new AtomicLong();
     private long nextOffset;
 
     SnapshotTarget(
@@ -69,6 +71,11 @@ final class SnapshotTarget implements SnapshotInstaller {
     @Override
     public long getNextOffset() {
         return nextOffset;
+    }
+
+    @Override
+    public long getVerifiedBytes() {
+        return verifiedBytes.get();
     }
 
     @Override
@@ -137,7 +144,10 @@ final class SnapshotTarget implements SnapshotInstaller {
                 }
                 disk.rename(stagedPath, directory.resolveDataFile(file.getFileNumber(), part.extension()));
             }
-            file.verifyContent(byteCount -> guard.checkUsable());
+            file.verifyContent(byteCount -> {
+                guard.checkUsable();
+                verifiedBytes.addAndGet(byteCount);
+            });
         }
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param successorNode if not null, the primary resigns. The controller promotes this member of the new set or, if it is
  *     unavailable, another one. If none is available, the term stays and only {@code inSyncVersion} changes.
  * @param conflictNode if not null, the primary has stopped answering because the stable history of this node contradicts its own
+ * @param interruptedNodes their copies made progress in a catch-up that has ended, so their retention windows start again
  */
 public record InSyncRequest(
         ShardId shardId,
@@ -21,10 +22,23 @@ public record InSyncRequest(
         List<InSyncCopy> inSyncCopies,
         List<InSyncCopy> eligibleCopies,
         @Nullable String successorNode,
-        @Nullable String conflictNode) {
+        @Nullable String conflictNode,
+        List<String> interruptedNodes) {
     public InSyncRequest {
+        interruptedNodes = List.copyOf(interruptedNodes);
         inSyncCopies = List.copyOf(inSyncCopies);
         eligibleCopies = List.copyOf(eligibleCopies);
+    }
+
+    public InSyncRequest(
+            ShardId shardId,
+            long primaryTerm,
+            long inSyncVersion,
+            List<InSyncCopy> inSyncCopies,
+            List<InSyncCopy> eligibleCopies,
+            @Nullable String successorNode,
+            @Nullable String conflictNode) {
+        this(shardId, primaryTerm, inSyncVersion, inSyncCopies, eligibleCopies, successorNode, conflictNode, List.of());
     }
 
     /** Creates a request that leaves no eligible copy. */
@@ -49,7 +63,8 @@ public record InSyncRequest(
                 reader.readList(InSyncCopy::readFrom),
                 reader.readList(InSyncCopy::readFrom),
                 reader.readOptionalString(),
-                reader.readOptionalString());
+                reader.readOptionalString(),
+                reader.hasRemaining() ? reader.readList(WireReader::readString) : List.of());
     }
 
     public void writeTo(WireWriter writer) {
@@ -60,5 +75,8 @@ public record InSyncRequest(
         writer.writeShardId(shardId).writeVarLong(primaryTerm).writeVarLong(inSyncVersion);
         writer.writeCollection(inSyncCopies, InSyncCopy::writeTo).writeCollection(eligibleCopies, InSyncCopy::writeTo);
         writer.writeOptionalString(successorNode).writeOptionalString(conflictNode);
+        if (!interruptedNodes.isEmpty()) {
+            writer.writeCollection(interruptedNodes, (nodeName, fields) -> fields.writeString(nodeName));
+        }
     }
 }

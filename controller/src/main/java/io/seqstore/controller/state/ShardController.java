@@ -54,6 +54,12 @@ final class ShardController {
                         .withFailed(false));
             }
         }
+        for (AssignedCopy copy : updated.assignedCopies()) {
+            if (request.interruptedNodes().contains(copy.nodeName())) {
+                // The evaluation of the shard sets the present time.
+                updated = updated.withAssignedCopy(copy.withSyncState(0, copy.mayHaveMissedWrites()));
+            }
+        }
         String successor = request.successorNode() == null
                 ? null
                 : primarySelector.selectSuccessor(updated, request.successorNode());

@@ -4,7 +4,9 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Measures how long each copy of a shard has been out of sync, in this process's running time. Wall clocks count only
@@ -18,7 +20,11 @@ public final class AbsenceTimer {
     }
 
     private final HostContext host;
-    private final Map<Absence, Long> persistedCheckpoints = new HashMap<>();
+    private final Map<Long, Long> persistedCheckpointsByCopyId = new HashMap<>();
+
+    /** The absences that have started again here, but not yet in the metadata. */
+    private final Set<Absence> restartedAbsences = new HashSet<>();
+
     private Map<Absence, Long> startMillis = new HashMap<>();
 
     AbsenceTimer(HostContext host, ShardMetadata shard) {
@@ -41,7 +47,11 @@ public final class AbsenceTimer {
         for (AssignedCopy copy : shard.assignedCopies()) {
             startMillis.put(Absence.of(copy), previous.getOrDefault(Absence.of(copy), host.getNowMillis()));
         }
-        persistedCheckpoints.keySet().retainAll(startMillis.keySet());
+        restartedAbsences.retainAll(startMillis.keySet());
+        persistedCheckpointsByCopyId
+                .keySet()
+                .removeIf(copyId -> startMillis.keySet().stream()
+                        .noneMatch(absence -> absence.copyId() == copyId && absence.outOfSyncSinceMillis() != 0));
     }
 
     /**
@@ -49,10 +59,16 @@ public final class AbsenceTimer {
      * that keeps restarting without progress therefore retains no history beyond one more window.
      */
     public void recordCatchUp(AssignedCopy copy, long persistedCheckpoint) {
-        Long previous = persistedCheckpoints.put(Absence.of(copy), persistedCheckpoint);
+        Long previous = persistedCheckpointsByCopyId.put(copy.copyId(), persistedCheckpoint);
         if (previous == null || previous != persistedCheckpoint) {
             startMillis.put(Absence.of(copy), host.getNowMillis());
+            restartedAbsences.add(Absence.of(copy));
         }
+    }
+
+    /** Returns whether another primary would still count the copy's absence from before its last catch-up. */
+    public boolean hasUnpublishedRestart(AssignedCopy copy) {
+        return !restartedAbsences.isEmpty() && restartedAbsences.contains(Absence.of(copy));
     }
 
     /** {@code copy} is out of sync in the latest metadata. */

@@ -8,6 +8,9 @@ public interface SnapshotInstaller extends Closeable {
     /** Returns the stream offset of the next missing byte, or the total length. It may skip bytes received earlier. */
     long getNextOffset();
 
+    /** Returns how many bytes {@link #commit} has verified so far. Thread-safe. */
+    long getVerifiedBytes();
+
     /** Writes the bytes that start at {@link #getNextOffset}. */
     void writeChunk(byte[] bytes) throws IOException;
 

@@ -3,6 +3,9 @@ package io.seqstore.replication.primary;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Release;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -136,13 +139,14 @@ final class InSyncManager {
                 admissions.add(peer.identity);
             }
         }
-        if (removals.isEmpty() && admissions.isEmpty() && !copy.hasEligibleCopies()) {
+        boolean unchanged = removals.isEmpty()
+                && admissions.isEmpty()
+                && listInterruptedNodes().isEmpty();
+        if (unchanged && !copy.hasEligibleCopies()) {
             return;
         }
         List<InSyncCopy> eligibleCopies = selectEligibleCopies(removals.keySet());
-        if (removals.isEmpty()
-                && admissions.isEmpty()
-                && eligibleCopies.equals(copy.getShard().eligibleCopies())) {
+        if (unchanged && eligibleCopies.equals(copy.getShard().eligibleCopies())) {
             return;
         }
         List<InSyncCopy> members = new ArrayList<>(copy.getShard().inSyncCopies());
@@ -172,6 +176,25 @@ final class InSyncManager {
         if (!admissions.isEmpty()) {
             FaultPoints.hit("catch_up.admission_requested");
         }
+    }
+
+    /** Returns the nodes whose catch-up cannot continue. Their new retention windows must survive a failover. */
+    private List<String> listInterruptedNodes() {
+        List<String> nodeNames = new ArrayList<>();
+        for (Peer peer : group.getPeers()) {
+            AssignedCopy assigned = peer.session == null && !peer.isRequired()
+                    ? copy.getShard().findAssignedCopy(peer.identity.nodeName())
+                    : null;
+            if (assigned != null
+                    && copy.getAbsenceTimer().hasUnpublishedRestart(assigned)
+                    && !group.isAdmissible(peer)
+                    && copy.getAbsenceTimer().getAbsenceMillis(assigned)
+                            < copy.getIndex().settings().getRetentionPeriodMillis()
+                    && FeatureLevels.getClusterLevel(copy.getHost().getMetadata()) >= Release.FEATURE_LEVEL_0_3_0) {
+                nodeNames.add(assigned.nodeName());
+            }
+        }
+        return nodeNames;
     }
 
     /** Returns the eligible set after {@code removedPeers} have left and the requested admissions have joined. */
@@ -315,6 +338,13 @@ final class InSyncManager {
                 .getPorts()
                 .controller()
                 .submitInSyncRequest(new InSyncRequest(
-                        copy.getShardId(), log.getTerm(), inSyncVersion, members, eligibleCopies, successorNode, null));
+                        copy.getShardId(),
+                        log.getTerm(),
+                        inSyncVersion,
+                        members,
+                        eligibleCopies,
+                        successorNode,
+                        null,
+                        listInterruptedNodes()));
     }
 }

@@ -31,6 +31,9 @@ final class Peer {
     /** The copy's files must be replaced, which may happen only while it is no candidate. */
     boolean needsRebuild;
 
+    /** The last file copy stalled, so the next one retains no history before it has made progress. */
+    boolean fileCopyStalled;
+
     private long rejoinDelayMillis;
     private long sessionEndMillis;
 

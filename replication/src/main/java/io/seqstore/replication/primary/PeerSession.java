@@ -121,16 +121,19 @@ final class PeerSession implements HistoryStream.Target {
         return reported;
     }
 
-    /** Returns whether the copy is catching up. A replay without progress counts as an absence. */
+    /** Returns whether the copy is catching up. A replay or file copy without progress counts as an absence. */
     boolean retainsHistory() {
+        if (snapshotSender != null && peer.fileCopyStalled && !snapshotSender.hasProgressed()) {
+            return false;
+        }
         AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
         long stallMillis =
                 stream == null || assigned == null ? 0 : copy.getAbsenceTimer().getAbsenceMillis(assigned);
-        return reported
-                && stallMillis
-                        < Math.max(
-                                Timeouts.SESSION_MILLIS,
-                                copy.getIndex().settings().getRetentionPeriodMillis());
+        return reported && stallMillis < getMaxStallMillis();
+    }
+
+    private long getMaxStallMillis() {
+        return Math.max(Timeouts.SESSION_MILLIS, copy.getIndex().settings().getRetentionPeriodMillis());
     }
 
     boolean isLive() {
@@ -252,6 +255,10 @@ final class PeerSession implements HistoryStream.Target {
                 nowMillis);
         if (health.isLagging() || (!reported && health.getSilenceMillis(nowMillis) > Timeouts.STALL_MILLIS)) {
             host.addLaggingNode(peer.identity.nodeName());
+        }
+        if (snapshotSender != null && snapshotSender.getStallMillis() >= getMaxStallMillis()) {
+            peer.fileCopyStalled = true;
+            health.markFailed("the file copy made no progress");
         }
         // Probes queue behind the catch-up, so on a slow link only this answer shows that the session is alive.
         boolean silent = catchUpInTransit && health.getSilenceMillis(nowMillis) > Timeouts.SESSION_MILLIS / 2;
@@ -385,6 +392,7 @@ final class PeerSession implements HistoryStream.Target {
 
     private void startReplay(ToPrimary.Report report) {
         long checkpoint = report.globalCheckpoint();
+        peer.fileCopyStalled = false;
         stream = new HistoryStream(copy, this, checkpoint + 1, RangeSet.copyOf(report.heldRanges()));
         durableSlots.addRange(0, checkpoint);
         compactableSeqNo = log.getGlobalCheckpoint();

@@ -18,10 +18,13 @@ final class SnapshotSender {
     private long nextOfferMillis;
     private long servedOffset = -1;
     private int repeatCount;
+    private long requestedOffset;
+    private long progressMillis;
 
     SnapshotSender(CopyContext copy, String reason, Consumer<ToReplica> sender, Consumer<Exception> failureHandler) {
         this.copy = copy;
         this.sender = sender;
+        progressMillis = copy.getNowMillis();
         snapshot = new BackgroundResource<>(copy.getExecutor(), failureHandler);
         snapshot.open(copy.getLog().getStore()::openSnapshot, opened -> {
             FaultPoints.hit("file_copy.snapshot_opened");
@@ -39,7 +42,20 @@ final class SnapshotSender {
         }
     }
 
+    /** Returns the time since the copy last asked for a higher offset, as it also does while it verifies the files. */
+    long getStallMillis() {
+        return copy.getNowMillis() - progressMillis;
+    }
+
+    boolean hasProgressed() {
+        return requestedOffset > 0;
+    }
+
     void onChunkRequest(long offset) {
+        if (offset > requestedOffset) {
+            requestedOffset = offset;
+            progressMillis = copy.getNowMillis();
+        }
         nextOfferMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
         if (offer == null || offset >= offer.totalBytes() || !snapshot.isReady()) {
             return;

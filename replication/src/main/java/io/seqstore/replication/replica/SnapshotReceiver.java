@@ -12,6 +12,7 @@ import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.SnapshotInstaller;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ final class SnapshotReceiver {
     private Stage stage = Stage.RECEIVING;
     private long nextOffset;
     private long nextRequestMillis;
+    private LongSupplier verifiedBytes = () -> 0;
 
     private enum Stage {
         RECEIVING,
@@ -50,7 +52,10 @@ final class SnapshotReceiver {
         installer = new BackgroundResource<>(copy.getExecutor(), this::abortFileCopy);
         copy.getRecovery().beginFileCopy(offer);
         CopyStore store = copy.getLog().getStore();
-        installer.open(() -> store.beginInstall(offer.descriptor()), opened -> continueAt(opened.getNextOffset()));
+        installer.open(() -> store.beginInstall(offer.descriptor()), opened -> {
+            verifiedBytes = opened::getVerifiedBytes;
+            continueAt(opened.getNextOffset());
+        });
     }
 
     void onChunk(ToReplica.SnapshotChunk chunk) {
@@ -72,7 +77,8 @@ final class SnapshotReceiver {
                 isInstalling() || (isAwaitingChunk() && !copy.getHost().isFileCopyThrottled());
         if (requesting && copy.getNowMillis() >= nextRequestMillis) {
             nextRequestMillis = copy.getNowMillis() + Timeouts.MAX_RESEND_MILLIS;
-            sender.accept(new ToPrimary.ChunkRequest(nextOffset));
+            // An offset past the end asks for nothing, and shows the progress of the installation.
+            sender.accept(new ToPrimary.ChunkRequest(nextOffset + verifiedBytes.getAsLong()));
         }
     }
 

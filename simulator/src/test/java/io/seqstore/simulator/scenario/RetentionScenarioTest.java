@@ -8,6 +8,7 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.controller.state.Command;
+import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.RecoveryStatus;
 import io.seqstore.replication.port.ReplicationLimits;
@@ -259,6 +260,44 @@ class RetentionScenarioTest extends Scenario {
         replicaA.startProcess();
         cluster.runUntilConverged();
         assertThat(getStatus(replicaA).recovery().mode()).isEqualTo(RecoveryStatus.Mode.OPERATIONS);
+    }
+
+    @Test
+    void windowOfAnInterruptedCatchUpSurvivesAFailover() {
+        overwriteWithoutReplicaA();
+        scheduler.runFor(RETENTION_MILLIS * 2 / 3);
+        replicaA.setSyncMillis(200);
+        replicaA.startProcess();
+        cluster.runUntil(
+                "the replay begins",
+                () -> getStatus(replicaA) != null && getStatus(replicaA).localCheckpoint() > 0);
+        replicaA.killProcess();
+        scheduler.runFor(100);
+        promoteCopy(replicaB);
+        scheduler.runFor(RETENTION_MILLIS * 2 / 3);
+        assertThat(getStatus(replicaB).retentionFloor()).isLessThan(MISSED_COUNT);
+
+        scheduler.runFor(RETENTION_MILLIS);
+        assertThat(getStatus(replicaB).retentionFloor()).isGreaterThan(MISSED_COUNT);
+    }
+
+    @Test
+    void fileCopyWithoutProgressReleasesTheHistory() {
+        overwriteWithoutReplicaA();
+        compactAfter(2 * RETENTION_MILLIS);
+        network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.SnapshotChunk);
+        replicaA.startProcess();
+        scheduler.runFor(2_000);
+        assertThat(getStatus(primary).retentionFloor()).isEqualTo(-1);
+
+        scheduler.runFor(Math.max(RETENTION_MILLIS, Timeouts.SESSION_MILLIS));
+        for (int second = 0; second < 60; second++) {
+            scheduler.runFor(1_000);
+            assertThat(getStatus(primary).retentionFloor()).isEqualTo(MISSED_COUNT);
+        }
+
+        network.stopHolding();
+        assertSeqNoOnAllCopies("a", MISSED_COUNT);
     }
 
     @Test

@@ -40,7 +40,7 @@ class DiskSpaceTest {
             test.copy.flush();
             test.storage.runMerges();
         }
-        test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 250 * documentCount);
+        test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 250L * documentCount);
 
         if (forced) {
             test.copy.compact();
@@ -51,7 +51,7 @@ class DiskSpaceTest {
             assertThat(test.copy.getHistory().getCompactedSeqNo()).isEqualTo(4L * documentCount - 1);
             for (int step = 0; step < 10; step++) {
                 test.restartAfterPowerLoss();
-                test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 250 * documentCount);
+                test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 250L * documentCount);
                 test.storage.runMaintenance(0);
             }
         }

@@ -156,6 +156,8 @@ public final class DistributedSearch implements AutoCloseable {
         result.sortValueWriter = new SortValueWriter(source.order(), types, positions);
         if (failures.isEmpty()) {
             result.queryResult.getFieldErrors().throwFirstError();
+        } else {
+            result.queryResult.getFieldErrors().throwFirstDefiniteError();
         }
         List<Hit> hits = result.queryResult.getHits();
         result.renderedHits = page.fetchHits(hits, source.from());

@@ -70,7 +70,11 @@ record TermsEnumEndpoint(SearchService service, Catalog catalog) {
                 .mapToObj(codePoint -> !Character.isLetterOrDigit(codePoint)
                         ? "\\" + Character.toString(codePoint)
                         : ignoresCase
-                                ? "[%c%c]".formatted(Character.toLowerCase(codePoint), Character.toUpperCase(codePoint))
+                                ? "[%c%c%c]"
+                                        .formatted(
+                                                codePoint,
+                                                Character.toLowerCase(codePoint),
+                                                Character.toUpperCase(codePoint))
                                 : Character.toString(codePoint))
                 .collect(Collectors.joining("", "", ".*"));
     }

@@ -92,7 +92,10 @@ final class CardinalityAggregation implements Aggregation {
     /** 1 and 1.0 hash alike, because a field can be an integer in one index and floating-point in another. */
     private static long hashNumber(ValueType type, long encodedValue) {
         double value = type.toDouble(encodedValue);
-        boolean isWhole = type.isFloatingPoint() && value == Math.rint(value) && Math.abs(value) < 0x1p63;
+        boolean isWhole = type.isFloatingPoint()
+                && value == Math.rint(value)
+                && Math.abs(value) < 0x1p63
+                && Double.compare(value, -0.0) != 0;
         return HASHER.hashLongToLong(
                 isWhole
                         ? (long) value

@@ -36,13 +36,13 @@ record MultiTermsAggregation(CompositeAggregation combinations, BucketOrder orde
             throw JsonFields.createError(
                     "[multi_terms] requires 2 to [" + CompositeAggregation.MAX_SOURCE_COUNT + "] [terms]");
         }
-        fields.ignoreKeys("shard_size", "shard_min_doc_count", "collect_mode");
+        fields.ignoreKeys("shard_size", "collect_mode");
         fields.getChoice("show_term_doc_count_error", "false");
         return new MultiTermsAggregation(
                 new CompositeAggregation(sources, RenderContext.MAX_BUCKET_COUNT + 1, null, children),
                 new BucketOrder(fields.getNode("order"), children),
                 fields.getInt("size", 10, 1),
-                fields.getInt("min_doc_count", 1, 1));
+                TermsAggregation.parseMinDocumentCount(fields, 1));
     }
 
     @Override

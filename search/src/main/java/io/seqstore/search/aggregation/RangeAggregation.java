@@ -6,6 +6,8 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.ValueFormat;
@@ -18,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +90,7 @@ final class RangeAggregation implements Aggregation {
         ValueType type = source.getType();
         Column column = new Column(source);
         Range[] ranges = (source.isMapped()
-                        ? resolveRanges(options.createFormat(source.getFormat()))
+                        ? resolveRanges(options.createFormat(selectFormat(source, context)))
                         : List.<Range>of())
                 .stream()
                         .map(range -> type == ValueType.FLOAT
@@ -132,6 +135,20 @@ final class RangeAggregation implements Aggregation {
                 return new Result(NumberedBuckets.build(children, this, parentBucket, definitions.size()));
             }
         };
+    }
+
+    /** A number has a meaning in each date format, so all shards read the bounds in the format that labels the buckets. */
+    private FieldFormat selectFormat(ValueSource source, AggregationContext context) {
+        FieldTypes types = context.getShard().getFieldTypes();
+        FieldFormat shared = types.findFormat(options.field());
+        boolean hasNumericBound = definitions.stream()
+                .flatMap(definition -> Stream.of(definition.from, definition.to))
+                .anyMatch(bound -> bound != null && bound.asText().matches("-?[\\d.]+"));
+        if (shared == null || !shared.type().isDate() || !source.getType().isDate() || !hasNumericBound) {
+            return source.getFormat();
+        }
+        types.assumeFormat(options.field(), shared);
+        return shared;
     }
 
     @Override

@@ -33,11 +33,11 @@ final class TermsAggregation implements Aggregation {
         // The lower bound makes counts exact for fields with few values, at little cost.
         int defaultShardSize = Math.max(children.isEmpty() ? 256 : 64, (int) (size * 1.5 + 10));
         this.shardSize = Math.max(size, fields.getInt("shard_size", defaultShardSize, 1));
-        this.minDocumentCount = fields.getInt("min_doc_count", 1, 0);
+        this.minDocumentCount = parseMinDocumentCount(fields, 0);
         this.include = KeyFilter.parse(fields, "include");
         this.exclude = KeyFilter.parse(fields, "exclude");
         fields.getChoice("show_term_doc_count_error", "false");
-        fields.ignoreKeys("collect_mode", "execution_hint", "shard_min_doc_count");
+        fields.ignoreKeys("collect_mode", "execution_hint");
     }
 
     private TermsAggregation(TermsAggregation owner) {
@@ -49,6 +49,15 @@ final class TermsAggregation implements Aggregation {
         this.minDocumentCount = 0;
         this.include = owner.include;
         this.exclude = owner.exclude;
+    }
+
+    /** Up to {@code min_doc_count}, {@code shard_min_doc_count} only permits an approximation of the same result. */
+    static int parseMinDocumentCount(JsonFields fields, int minimum) {
+        int count = fields.getInt("min_doc_count", 1, minimum);
+        if (fields.getInt("shard_min_doc_count", 0, 0) > count) {
+            throw JsonFields.createError("[shard_min_doc_count] must not exceed [min_doc_count] of [" + count + "]");
+        }
+        return count;
     }
 
     /** Returns an aggregation that selects the same keys as this one does among empty buckets. */

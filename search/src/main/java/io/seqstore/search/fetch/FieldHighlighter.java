@@ -10,10 +10,10 @@ import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
+import org.apache.lucene.util.BytesRef;
 
 /** Marks a query's terms in the values of one field, by analyzing them again. */
 record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOptions options, HitBudget budget) {
-    private static final int MAX_TOKEN_COUNT = 50_000;
 
     private record Fragment(int index, int matchCount, String text) {}
 
@@ -26,7 +26,8 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
             if (text.length() <= field.getMapping().getIgnoreAbove()) {
                 addFragments(
                         text,
-                        terms.selectMatches(Token.analyzeText(field, analyzer, text, MAX_TOKEN_COUNT)),
+                        terms.selectMatches(
+                                Token.analyzeText(field, analyzer, text, Integer.MAX_VALUE, this::retainTerm)),
                         fragments);
             }
         }
@@ -36,6 +37,15 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
                 .sorted(Comparator.comparingInt(fragment -> options.ordersByScore() ? 0 : fragment.index))
                 .map(Fragment::text)
                 .toList();
+    }
+
+    private boolean retainTerm(BytesRef term) {
+        budget.checkActive();
+        boolean isRetained = terms.containsTerm(term);
+        if (isRetained) {
+            budget.reserveValue(term.length);
+        }
+        return isRetained;
     }
 
     private void addFragments(String text, List<Token> matches, List<Fragment> fragments) {

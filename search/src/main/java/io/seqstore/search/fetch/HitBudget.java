@@ -21,6 +21,11 @@ final class HitBudget {
         context.reserveBytes(byteCount);
     }
 
+    /** Throws if the search was cancelled or has timed out. */
+    void checkActive() {
+        context.getTask().checkActive();
+    }
+
     void releaseAll() {
         context.reserveBytes(-reservedBytes);
         reservedBytes = 0;

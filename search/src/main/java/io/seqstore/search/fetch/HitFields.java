@@ -313,10 +313,21 @@ final class HitFields {
     private TypedValue parseIndexedValue(SourceField variant, JsonNode value) {
         ValueType type = variant.inputFormat.getType();
         if (type.isDate()) {
-            return variant.inputFormat.parseLiteralDate(
-                    value.isDouble() && Double.isFinite(value.asDouble())
-                            ? value.decimalValue().toPlainString()
-                            : value.asText());
+            String text = value.isDouble() && Double.isFinite(value.asDouble())
+                    ? value.decimalValue().toPlainString()
+                    : value.asText();
+            // Other formats apply only to the strings that date detection recognizes.
+            if (variant.mapping.dateFormat().tryParse(text, ZoneOffset.UTC, false) == null
+                    && context.getView()
+                                    .getCatalog()
+                                    .getMapping()
+                                    .getDynamicRules()
+                                    .detectType(text)
+                                    .dateFormat()
+                            == null) {
+                throw StoreException.ofIllegalArgument("[" + text + "] was not indexed as a date");
+            }
+            return variant.inputFormat.parseLiteralDate(text);
         }
         if (type == ValueType.STRING) {
             return TypedValue.ofBytes(type, variant.mapping.normalizeTerm(value.asText()));

@@ -1,6 +1,10 @@
 package io.seqstore.search.fetch;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadCapability;
+import com.fasterxml.jackson.core.util.JacksonFeatureSet;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -144,7 +148,7 @@ public final class HitRenderer {
         boolean needsTree = !options.fields().isEmpty() || !queryTerms.isEmpty();
         long treeBytes = needsTree ? 16L * document.source().length : 0;
         context.getTask().reserveBytes(treeBytes);
-        JsonNode source = needsTree ? Json.MAPPER.readTree(document.source()) : MissingNode.getInstance();
+        JsonNode source = needsTree ? parseSource(document.source()) : MissingNode.getInstance();
         writeUnlessEmpty("fields", hitFields.readFields(segmentDocument, source), generator);
         ObjectNode highlights = Json.MAPPER.createObjectNode();
         resolveHighlightedFields(source)
@@ -155,6 +159,18 @@ public final class HitRenderer {
         context.getTask().releaseBytes(treeBytes);
 
         generator.writeEndObject();
+    }
+
+    /** Every value of a repeated key is indexed, so they become one array. */
+    private static JsonNode parseSource(byte[] source) throws IOException {
+        try (JsonParser parser = new JsonParserDelegate(Json.MAPPER.createParser(source)) {
+            @Override
+            public JacksonFeatureSet<StreamReadCapability> getReadCapabilities() {
+                return super.getReadCapabilities().with(StreamReadCapability.DUPLICATE_PROPERTIES);
+            }
+        }) {
+            return Json.MAPPER.readTree(parser);
+        }
     }
 
     private void renderMetadata(Hit hit, StoredDocument document, JsonGenerator generator) throws IOException {

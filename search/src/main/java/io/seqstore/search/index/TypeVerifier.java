@@ -144,7 +144,7 @@ final class TypeVerifier {
         for (FieldInfo info : segment.getFieldInfos()) {
             String name = info.name.substring(0, info.name.lastIndexOf('#'));
             if (!FieldCatalog.isMetadataName(name)
-                    && catalog.getVariants(name).stream()
+                    && catalog.collectVariants(name).stream()
                             .map(FieldMapping::getIndexedName)
                             .noneMatch(info.name::equals)) {
                 names.add(name);

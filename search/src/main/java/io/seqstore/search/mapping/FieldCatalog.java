@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -115,9 +116,16 @@ public final class FieldCatalog {
         return names;
     }
 
-    /** Returns the target of an alias, or else {@code name}. */
+    /** Returns the target of an alias or of a key below the alias of a flattened field, or else {@code name}. */
     public String resolveAlias(String name) {
-        return mapping.getAliases().getOrDefault(name, name);
+        Map<String, String> aliases = mapping.getAliases();
+        for (String path = name; !path.isEmpty() && !aliases.isEmpty(); path = Mapping.getParentPath(path)) {
+            String target = aliases.get(path);
+            if (target != null && (path.equals(name) || mapping.getObjectMode(target) == ObjectMode.FLATTENED)) {
+                return target + name.substring(path.length());
+            }
+        }
+        return name;
     }
 
     /** Returns the variants of a field, multi-field, alias or metadata field. The first is its type. */
@@ -148,7 +156,8 @@ public final class FieldCatalog {
                 .anyMatch(parent -> parent.multiFields().contains(field));
     }
 
-    private List<FieldMapping> collectVariants(String name) {
+    /** Returns the variants that are indexed under {@code name}, even if that has become an alias since. */
+    public List<FieldMapping> collectVariants(String name) {
         List<FieldMapping> variants = new ArrayList<>(1);
         collectMatches(name, name, variants);
         return variants;

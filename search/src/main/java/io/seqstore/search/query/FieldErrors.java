@@ -4,6 +4,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,6 +14,10 @@ import java.util.TreeMap;
  * another dynamic type. Not thread-safe.
  */
 public final class FieldErrors {
+    /** The starts of the uses that are never recorded as valid. Ignoring their errors would change the meaning of a request. */
+    private static final List<String> DEFINITE_USES =
+            List.of("value in the sort by ", "[missing] of ", "unanswerable ");
+
     private final Set<String> validUses = new HashSet<>();
     private final Map<String, StoreException> errorsByUse = new TreeMap<>();
 
@@ -39,6 +44,15 @@ public final class FieldErrors {
         for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
             recordError(reader.readString(), reader.readException());
         }
+    }
+
+    /** Throws the first error that no further shard could have made valid, which counts even if some shards failed. */
+    public void throwFirstDefiniteError() {
+        errorsByUse.forEach((use, error) -> {
+            if (DEFINITE_USES.stream().anyMatch(use::startsWith)) {
+                throw error;
+            }
+        });
     }
 
     public void throwFirstError() {

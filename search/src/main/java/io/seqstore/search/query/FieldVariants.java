@@ -63,6 +63,7 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
         List<Query> queries = new ArrayList<>();
         List<SearchField> acceptingFields = new ArrayList<>();
         StoreException typeError = null;
+        StoreException unknownMatch = null;
         for (SearchField field : fields.stream()
                 .sorted(Comparator.comparing(this::isSecondaryString))
                 .toList()) {
@@ -78,6 +79,7 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
             } catch (StoreException error) {
                 requireBadRequest(error);
                 typeError = field.equals(fields.getFirst()) ? error : typeError;
+                unknownMatch = error instanceof VariantQuery.UnknownMatchException ? error : unknownMatch;
                 queries.add(Queries.NONE);
             }
         }
@@ -85,8 +87,15 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
             // No variant of an untyped path is its type, and a boolean lies in no range of numbers or dates.
             boolean isTypeRequired = typeError instanceof VariantQuery.UnknownMatchException
                     && !fields.getFirst().isUntyped()
-                    && (fields.getFirst().getKind() != FieldKind.BOOLEAN
-                            || acceptingFields.stream().allMatch(FieldQueries::isString));
+                    && fields.getFirst().getKind() != FieldKind.BOOLEAN;
+            // An operand that only strings accept can still denote a value of any other variant.
+            if (!isTypeRequired
+                    && unknownMatch != null
+                    && !acceptingFields.isEmpty()
+                    && acceptingFields.stream().allMatch(FieldQueries::isString)) {
+                isTypeRequired = true;
+                typeError = unknownMatch;
+            }
             boolean isDate =
                     acceptingFields.stream().anyMatch(field -> field.getKind().isDate());
             recordOutcome(

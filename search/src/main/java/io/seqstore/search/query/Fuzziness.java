@@ -11,6 +11,7 @@ import org.apache.lucene.util.automaton.Automaton;
  * @param twoEditLength the shortest term that may have two edits
  */
 record Fuzziness(int oneEditLength, int twoEditLength, int prefixLength, boolean transpositions) {
+    private static final int DEFAULT_MAX_EXPANSIONS = 50;
     private static final Pattern AUTO = Pattern.compile("(?i)auto(?::(\\d{1,6}),(\\d{1,6}))?");
 
     static Fuzziness parse(
@@ -32,6 +33,14 @@ record Fuzziness(int oneEditLength, int twoEditLength, int prefixLength, boolean
             throw JsonFields.createError("[fuzziness] must be 0, 1, 2 or AUTO, but is [" + distance + "]");
         }
         return automatic.withEditCount(Integer.parseInt(distance));
+    }
+
+    /** Every matching term is expanded, as without the parameter. Client libraries send its default. */
+    static void validateExpansionLimit(JsonFields fields, String key, boolean expandsTerms) {
+        if (fields.getInt(key, DEFAULT_MAX_EXPANSIONS, 1) != DEFAULT_MAX_EXPANSIONS && expandsTerms) {
+            throw JsonFields.createError("[" + key + "] supports only its default of [" + DEFAULT_MAX_EXPANSIONS
+                    + "], with which every matching term is expanded");
+        }
     }
 
     Fuzziness withEditCount(int editCount) {

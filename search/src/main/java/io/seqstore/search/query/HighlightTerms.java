@@ -120,6 +120,18 @@ public final class HighlightTerms {
         return clauses.isEmpty();
     }
 
+    /** Returns whether {@code term} can be part of a match. */
+    public boolean containsTerm(BytesRef term) {
+        for (Clause clause : clauses) {
+            for (Predicate<BytesRef> matcher : clause.terms) {
+                if (matcher.test(term)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Returns the matching tokens, in order. */
     public List<Token> selectMatches(List<Token> tokens) {
         Map<Integer, Token> tokensByPosition = new HashMap<>();

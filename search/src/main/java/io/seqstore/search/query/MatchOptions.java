@@ -17,16 +17,18 @@ record MatchOptions(
         Predicate<QueryContext> leniency,
         ZoneId zone) {
     static MatchOptions parse(JsonFields fields, boolean isPhrase, Predicate<QueryContext> defaultLeniency) {
-        fields.ignoreKeys("auto_generate_synonyms_phrase_query", "max_expansions");
+        fields.ignoreKeys("auto_generate_synonyms_phrase_query");
         if (isPhrase) {
             fields.rejectKeys(List.of("fuzziness"));
         }
+        Fuzziness fuzziness = Fuzziness.parse(fields, "0", "prefix_length", "fuzzy_transpositions");
+        Fuzziness.validateExpansionLimit(fields, "max_expansions", !fuzziness.isExact());
         return new MatchOptions(
                 isPhrase,
                 fields.getInt("slop", 0, 0),
                 parseOperator(fields, "operator"),
                 fields.getString("minimum_should_match"),
-                Fuzziness.parse(fields, "0", "prefix_length", "fuzzy_transpositions"),
+                fuzziness,
                 parseLeniency(fields, defaultLeniency),
                 ZoneOffset.UTC);
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.ZoneOffset;
 import java.util.Objects;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.LeafReaderContext;
@@ -50,7 +51,14 @@ record NumericRange(long lower, long upper) {
         return switch (field.getKind()) {
             case LONG, UNSIGNED_LONG ->
                 format.parseDecimal(text).subtract(format.getType().getOrigin());
-            case DATE, DATE_NANOS -> BigDecimal.valueOf(format.parseDate(text, nowMillis, roundUp));
+            case DATE, DATE_NANOS -> {
+                // On a path of another type, a number is an instant as those of other lengths are, and not a year.
+                boolean isNumber = (field.getMapping().pathKind() != null || (field.isUntyped() && bound.isNumber()))
+                        && text.matches("-?\\d{4}");
+                yield BigDecimal.valueOf(
+                        (isNumber ? ValueFormat.ofField(field, "epoch_millis", ZoneOffset.UTC) : format)
+                                .parseDate(text, nowMillis, roundUp));
+            }
             case DOUBLE, FLOAT ->
                 BigDecimal.valueOf(
                         NumericUtils.doubleToSortableLong(field.getMapping().roundValue(format.parseDouble(text))));

@@ -210,7 +210,7 @@ public final class QueryParser {
     private static QueryDefinition parseFuzzy(String field, JsonFields fields) {
         String term = fields.requireString("value");
         Fuzziness fuzziness = Fuzziness.parse(fields, "AUTO", "prefix_length", "transpositions");
-        fields.ignoreKeys("max_expansions");
+        Fuzziness.validateExpansionLimit(fields, "max_expansions", true);
         return context -> FieldQueries.createPatternQuery(context, field, "fuzzy", term, fuzziness::compileTerm);
     }
 }

@@ -37,7 +37,8 @@ record QueryStringOptions(
                     + MAX_PARENTHESIS_COUNT + "] opening parentheses");
         }
         FieldPatterns defaultFields = new FieldPatterns(fieldPatterns);
-        fields.ignoreKeys("auto_generate_synonyms_phrase_query", "fuzzy_max_expansions", "max_determinized_states");
+        fields.ignoreKeys("auto_generate_synonyms_phrase_query", "max_determinized_states");
+        Fuzziness.validateExpansionLimit(fields, "fuzzy_max_expansions", text.contains("~"));
         return new QueryStringOptions(
                 text,
                 defaultFields,

@@ -40,7 +40,7 @@ final class TextQueries {
     static QueryDefinition parsePhrasePrefix(String name, JsonFields fields) {
         String text = fields.requireString("query");
         int slop = fields.getInt("slop", 0, 0);
-        fields.ignoreKeys("max_expansions");
+        Fuzziness.validateExpansionLimit(fields, "max_expansions", true);
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(
                 FieldVariants.resolve(context, name)
@@ -102,7 +102,10 @@ final class TextQueries {
         float tieBreaker = (float) fields.getDouble("tie_breaker", type.equals("most_fields") ? 1 : 0);
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(
-                patterns.combineFields(context, tieBreaker, name -> createMatchQuery(context, name, text, options)),
+                patterns.combineFields(context, tieBreaker, name -> {
+                    Query query = createMatchQuery(context, name, text, options);
+                    return query == null && zeroTermsQuery.equals(Queries.ALL) ? zeroTermsQuery : query;
+                }),
                 zeroTermsQuery);
     }
 

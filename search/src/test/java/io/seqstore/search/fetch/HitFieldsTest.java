@@ -59,6 +59,14 @@ class HitFieldsTest {
     }
 
     @Test
+    void omitsANumberThatTheDateFormatOfATemplateIgnored() throws IOException {
+        String mapping = """
+                {"dynamic_templates":[{"days":{"match":"a","mapping":{"type":"date","format":"yyyy-MM-dd"}}}]}""";
+        assertThat(readFields(mapping, "{\"a\":[\"2027-01-08\",1799366400000,\"2027/01/09\"]}", "[\"a\"]", 1))
+                .isEqualTo("{\"a\":[\"2027-01-08\",\"2027-01-09\"]}");
+    }
+
+    @Test
     void omitsAnIgnoredInteger() throws IOException {
         assertThat(readFields(
                         "{\"properties\":{\"a\":{\"type\":\"integer\"}}}", "{\"a\":[1,3000000000]}", "[\"a\"]", 1))

@@ -61,6 +61,27 @@ class HitRendererTest {
     }
 
     @Test
+    void highlightsAMatchAtTheEndOfALongValue() throws IOException {
+        assertThat(renderHit(
+                                "{'text':'" + "a ".repeat(60_000) + "disk'}",
+                                "{'match':{'text':'disk'}}",
+                                "{'highlight':{'fields':{'text':{}}}}")
+                        .at("/highlight/text/0")
+                        .asText())
+                .endsWith("<em>disk</em>");
+    }
+
+    @Test
+    void readsEveryValueOfARepeatedKey() throws IOException {
+        JsonNode hit = renderHit(
+                "{'text':'disk','text':'full'}",
+                "{'match':{'text':'disk'}}",
+                "{'fields':['text'],'highlight':{'fields':{'text':{}}}}");
+        assertThat(hit.at("/fields/text")).hasToString("[\"disk\",\"full\"]");
+        assertThat(hit.at("/highlight/text/0").asText()).isEqualTo("<em>disk</em>");
+    }
+
+    @Test
     void readsAFlattenedFieldByName() throws IOException {
         assertThat(renderHit("{'labels':{'app':'web'}}", "{'match_all':{}}", "{'fields':['labels']}")
                         .at("/fields/labels/0/app")

@@ -193,6 +193,20 @@ class TypeVerifierTest {
     }
 
     @Test
+    void acceptsTheEarlierValuesOfAPathThatBecameAnAlias() throws IOException {
+        history.appendOperation("first", "{\"old\":7}");
+        history.addMapping(Mapping.parse("""
+                {"properties":{"old":{"type":"alias","path":"new"},"new":{"type":"long"}}}"""));
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.getMaxSeqNo());
+            index.indexOperations(history.appendOperation("second", "{\"new\":7}"));
+            index.getMerger().forceMerge();
+            index.acquireView().close();
+            assertThat(index.getMerger().needsReindexing()).isFalse();
+        }
+    }
+
+    @Test
     void reportsAnUnreadableCommitAsCorruption() throws IOException {
         Files.createDirectory(directory.resolve(CommitFile.NAME)); // It can be opened, but not read.
         assertThatThrownBy(this::openIndex).isInstanceOf(CorruptDataException.class);

@@ -70,7 +70,7 @@ final class BucketOperations {
                 definition.isObject()
                         ? definition
                         : Json.MAPPER.createObjectNode().set("source", definition));
-        fields.getChoice("lang", "painless", "expression");
+        boolean isPainless = fields.getChoice("lang", "painless", "expression").equals("painless");
         JsonNode constants = Objects.requireNonNullElse(fields.getNode("params"), MissingNode.getInstance());
         String source = fields.requireString("source");
         fields.rejectUnreadKeys();
@@ -79,9 +79,17 @@ final class BucketOperations {
                     "[script] exceeds the limit of [" + MAX_SCRIPT_LENGTH + "] characters");
         }
         Expression expression = EXPRESSIONS.get(source, BucketOperations::compileScript);
+        if (isPainless
+                && IntegerDivisions.containsAny(
+                        source.strip().replaceFirst("^return\\b", ""),
+                        variable -> !variables.containsKey(getParameterName(variable))
+                                && constants.path(getParameterName(variable)).isIntegralNumber())) {
+            throw StoreException.ofIllegalArgument("[script] divides two integers in [" + source
+                    + "], which is not supported; write one of them as a decimal, such as 1.0");
+        }
         List<ToDoubleFunction<JsonNode>> arguments = Stream.of(expression.variables)
                 .<ToDoubleFunction<JsonNode>>map(variable -> {
-                    String name = variable.replaceFirst("^params(?:\\.(.+)|\\['(.+)'])$", "$1$2");
+                    String name = getParameterName(variable);
                     BucketPath path = variables.get(name);
                     if (path == null && !constants.path(name).isNumber()) {
                         throw StoreException.ofIllegalArgument("[script] uses [" + variable
@@ -94,6 +102,10 @@ final class BucketOperations {
                 .toList();
         return bucket -> evaluateExpression(
                 expression, arguments.stream().mapToDouble(argument -> argument.applyAsDouble(bucket)));
+    }
+
+    private static String getParameterName(String variable) {
+        return variable.replaceFirst("^params(?:\\.(.+)|\\['(.+)'])$", "$1$2");
     }
 
     private static Expression compileScript(String source) {

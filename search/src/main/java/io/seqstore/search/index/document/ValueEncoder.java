@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts JSON values to the encoding of one field, with Elasticsearch's coercions, and passes them to the sink. */
 public final class ValueEncoder {
     private static final int MAX_NUMBER_LENGTH = 1000;
+    private static final int MAX_EXACT_LENGTH = 15;
 
     /** Rejects most other strings without the cost of an exception. */
     private static final Pattern NUMBER_CHARACTERS = Pattern.compile("[\\x00- ]*+[-+]?\\.?\\d[-+.\\w]*+[\\x00- ]*+");
@@ -170,13 +171,16 @@ public final class ValueEncoder {
         if (!coercing && number != Math.rint(number)) {
             return false;
         }
-        if (kind == FieldKind.LONG && Math.abs(number) < 0x1p52) {
+        // Rounding to a double can carry a fraction of many digits into the integer part.
+        boolean isExact = Math.abs(number) < 1
+                || (Math.abs(number) < 0x1p52 && (value.length <= MAX_EXACT_LENGTH || number != Math.rint(number)));
+        if (kind == FieldKind.LONG && isExact) {
             return encodeInteger((long) number);
         }
         if (Math.abs(number) > 0x1p64 || value.length > MAX_NUMBER_LENGTH) {
             return false;
         }
-        BigInteger exact = Math.abs(number) < 0x1p52
+        BigInteger exact = isExact
                 ? BigInteger.valueOf((long) number)
                 : parseLargeInteger(value.getText().trim(), number);
         BigInteger encoded = kind == FieldKind.LONG ? exact : exact.add(BigInteger.valueOf(Long.MIN_VALUE));

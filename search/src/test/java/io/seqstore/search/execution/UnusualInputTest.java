@@ -1,0 +1,149 @@
+package io.seqstore.search.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.mapping.Mapping;
+import java.io.IOException;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A parameter or a value has its exact meaning, or gets status 400. */
+class UnusualInputTest extends LocalSearchTestBase {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'query':{'fuzzy':{'a':{'value':'disk','max_expansions':%d}}}                     | 50 | 1
+            'query':{'match':{'a':{'query':'disk','fuzziness':1,'max_expansions':%d}}}       | 50 | 1
+            'query':{'match_phrase_prefix':{'a':{'query':'d','max_expansions':%d}}}          | 50 | 1
+            'query':{'query_string':{'query':'disk~1','fuzzy_max_expansions':%d}}            | 50 | 1
+            'query':{'match':{'a':{'query':'disk','fuzziness':%d,'max_expansions':1}}}       | 0  | 1
+            'aggs':{'a':{'terms':{'field':'n','min_doc_count':2,'shard_min_doc_count':%d}}}  | 2  | 3
+            'aggs':{'a':{'multi_terms':{'terms':[{'field':'n'},{'field':'n'}],'shard_min_doc_count':%d}}} | 1 | 2
+            """)
+    void refusesAValueThatWouldChangeTheResult(String members, int harmlessValue, int refusedValue) throws IOException {
+        addShard("{'a':'disk','n':1}");
+        assertThatCode(() -> runSearch("{" + members.formatted(harmlessValue) + "}"))
+                .doesNotThrowAnyException();
+        assertBadRequest(() -> runSearch("{" + members.formatted(refusedValue) + "}"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            params.n * (1 / 2)                    | true
+            100 / 3 * params.n                    | true
+            params.n + -7 * 3 / -2                | true
+            params.whole / 2                      | true
+            (params.n > 0.5 ? 1 : 0) / (1 + 1)    | true
+            params.n * 100 / 60                   | false
+            params.n / 1024 / 1024                | false
+            params.n * -1 / 2                     | false
+            params.n / (60 * 60)                  | false
+            1.0 / 2 + 1e3 / 7 + params.half / 2   | false
+            Math.max(1, 2) / 4                    | false
+            (params.n > 0 ? params.n : 0) / 2     | false
+            """)
+    void refusesADivisionOfIntegersInAScript(String script, boolean isRefused) throws IOException {
+        addShard("{'n':1}");
+        ThrowingCallable search = () -> runSearch("""
+                {'aggs':{'a':{'terms':{'field':'n'},'aggs':{'b':{'bucket_script':{'buckets_path':{'n':'_count'},
+                 'script':{'source':'%s','params':{'whole':3,'half':0.5}}}}}}}}""".formatted(script));
+        if (isRefused) {
+            assertBadRequest(search);
+        } else {
+            assertThatCode(search).doesNotThrowAnyException();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1000"})
+    void refusesAPatternThatCanMatchADateVariant(int fieldLimit) throws IOException {
+        addShard("{'day':true}", "{'day':'2027-01-08'}", "{'day':'-'}")
+                .getHistory()
+                .setFieldLimit(fieldLimit);
+        assertBadRequest(() -> countHits("{'prefix':{'day':'2027'}}"));
+        assertThat(countHits("{'prefix':{'day':'x'}}")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1000"})
+    void readsNoNumberAsTheYearOfADateVariant(int fieldLimit) throws IOException {
+        addShard("{'n':7}", "{'n':'2020-01-01'}").getHistory().setFieldLimit(fieldLimit);
+        assertThat(countHits("{'range':{'n':{'lt':5000}}}")).isOne();
+        assertThat(countHits("{'term':{'n':2020}}")).isZero();
+        assertThat(countHits("{'term':{'n':'2020-01-01'}}")).isOne();
+    }
+
+    @Test
+    void comparesTheSignOfAnIntegerBeyond64Bits() throws IOException {
+        String number = "100000000000000000000";
+        addShard("{'n':1}", "{'n':" + number + "}", "{'n':-" + number + "}");
+        for (String query : List.of("{'term':{'n':%s}}", "{'terms':{'n':[%s]}}", "{'match':{'n':%s}}")) {
+            assertThat(countHits(query.formatted(number))).as(query).isOne();
+            assertThat(countHits(query.formatted("-" + number))).as(query).isOne();
+        }
+    }
+
+    @Test
+    void truncatesADecimalWithoutRoundingIt() throws IOException {
+        addShard("{'n':1}", "{'n':'720043534429286.96'}", "{'n':'1e-99999999999999999'}");
+        assertThat(countHits("{'term':{'n':720043534429286}}")).isOne();
+    }
+
+    @Test
+    void appliesTheZeroTermsQueryToEachField() throws IOException {
+        addMappedShard("'a':{'type':'text','analyzer':'stop'},'b':{'type':'text'}", "{'b':'x'}");
+        assertThat(countHits("{'multi_match':{'query':'the','fields':['a','b'],'zero_terms_query':'all'}}"))
+                .isOne();
+    }
+
+    @Test
+    void findsAKeyBelowTheAliasOfAFlattenedField() throws IOException {
+        addMappedShard(
+                "'labels':{'type':'flattened'},'tags':{'type':'alias','path':'labels'}", "{'labels':{'app':'web'}}");
+        assertThat(countHits("{'term':{'tags.app':'web'}}")).isOne();
+    }
+
+    @Test
+    void countsBothZerosAsTheTermsAggregationDoes() throws IOException {
+        addShard("{'x':0.0}", "{'x':-0.0}");
+        assertThat(runAggregation("{'match_all':{}}", "{'cardinality':{'field':'x'}}")
+                        .get("value")
+                        .asInt())
+                .isEqualTo(runAggregation("{'match_all':{}}", "{'terms':{'field':'x'}}")
+                        .get("buckets")
+                        .size());
+    }
+
+    @Test
+    void givesANumericBoundOneMeaningAcrossDateFormats() throws IOException {
+        addMappedShard("'time':{'type':'date','format':'epoch_second'}", "{'time':1700000000}");
+        addMappedShard("'time':{'type':'date'}", "{'time':1700000000000}");
+        assertThat(countBuckets("{'match_all':{}}", "{'date_range':{'field':'time','ranges':[{'to':1800000000}]}}")
+                        .values())
+                .singleElement()
+                .isIn(0L, 2L);
+    }
+
+    private void addMappedShard(String properties, String source) throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory().addMapping(Mapping.parse(("{'properties':{" + properties + "}}").replace('\'', '"')));
+        shard.index("id", source.replace('\'', '"'));
+    }
+
+    private long countHits(String query) throws IOException {
+        return runSearch("{'query':" + query + "}").getTotalHits();
+    }
+
+    private static void assertBadRequest(ThrowingCallable search) {
+        assertThatThrownBy(search)
+                .isInstanceOfSatisfying(
+                        StoreException.class,
+                        error -> assertThat(error.getStatus()).isEqualTo(400));
+    }
+}
